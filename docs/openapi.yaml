@@ -115,7 +115,7 @@ paths:
       summary: The mantissa of a job that is done.
       responses:
         "200":
-          description: Row-major and little-endian, of the type result.dtype. Check them against the job's result.sha256.
+          description: Row-major and little-endian, of the type result.dtype, and then any result.low_parts. Check them against the job's result.sha256.
           content:
             application/octet-stream: {}
         "401": {$ref: "#/components/responses/Unknown"}
@@ -510,6 +510,7 @@ components:
         atol: {type: number, minimum: 0, default: 0, description: "Unless its absolute error is within atol * 2^atol_exp2."}
         atol_exp2: {type: integer, default: 0}
         verify: {type: boolean, description: "Left out, the error is bounded or measured, whichever is cheaper. True always measures it in doubles; false runs once, unchecked (accuracy.md)."}
+        precision: {enum: [double, wide], description: "Left out, a job goes on in wide arithmetic if doubles lose its digits (wide-arithmetic.md)."}
         probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, it is not (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
         readings: {type: array, items: {type: array, items: {oneOf: [{type: integer}, {enum: [quadratic]}]}, minItems: 2, maxItems: 3}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors, or [begin, end, quadratic] (sweeps.md)."}
@@ -655,6 +656,14 @@ components:
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}
         assurance: {enum: [bounded, certified, measured, unchecked], description: How the estimate was found (accuracy.md).}
+        precision: {enum: [double, wide], description: The arithmetic that gave the result (wide-arithmetic.md).}
+        low_parts:
+          type: [object, "null"]
+          description: Null unless the job asked for more digits than a double has. As many low parts then follow the mantissa, and these are the errors of their sum.
+          required: [error_estimate, log2_error]
+          properties:
+            error_estimate: {type: [number, "null"]}
+            log2_error: {type: [number, "null"]}
         inexact: {type: boolean, description: "The estimate, or that of one of the problems, exceeds both the job's tolerance and its atol."}
         inexact_cause: {enum: [cancellation, underflow, null]}
         inexact_reason: {type: [string, "null"], description: "The cause and what to do, as a sentence."}

@@ -86,6 +86,20 @@ def pytest_generate_tests(metafunc: pytest.Metafunc) -> None:
 
 
 @pytest.fixture
+def in_doubles(monkeypatch: pytest.MonkeyPatch) -> None:
+    """For a test of the check in doubles. It is as if every job had `precision="double"`."""
+    monkeypatch.setattr(harrow.network.Structure, "doubles_only", True)
+
+
+@pytest.fixture(scope="module")
+def module_in_doubles() -> Iterator[None]:
+    """The same for a whole file, with its own fixtures."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(harrow.network.Structure, "doubles_only", True)
+        yield
+
+
+@pytest.fixture
 def client(cluster):
     with cluster.client() as client:
         yield client

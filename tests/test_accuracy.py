@@ -99,12 +99,14 @@ def assert_wrong_and_says_so(problem: Problem, job: harrow.Job) -> None:
 
 @pytest.mark.parametrize("field", FIELDS)
 @pytest.mark.parametrize("family", SPREAD_LOSSES)
+@pytest.mark.usefixtures("in_doubles")
 def test_loss_spread_over_a_large_job_on_a_gang_raises_inexact(client, family, field):
     problem = widened(family(field_of(field), 10))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
 @pytest.mark.parametrize("kind", ["square", "cylinder"])
+@pytest.mark.usefixtures("in_doubles")
 def test_a_lossy_chain_woven_into_a_shuffled_peps_raises_inexact(client, kind):
     field = field_of("complex")
     problem = lossy.woven_into_peps(field, 10, Lattice(kind, 8, 60), column=3)
@@ -112,12 +114,14 @@ def test_a_lossy_chain_woven_into_a_shuffled_peps_raises_inexact(client, kind):
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_real_sector_that_no_single_bond_shows_raises_inexact(client):
     problem = widened(sectors.odd_parity(field_of("real"), 10))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
 @pytest.mark.parametrize("family", HIDDEN_SECTORS)
+@pytest.mark.usefixtures("in_doubles")
 def test_a_wide_complex_network_in_a_hidden_global_sector_raises_inexact(client, family):
     problem = widened(sectors.FAMILIES[family](field_of("complex"), 12))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
@@ -133,12 +137,14 @@ def test_a_sector_that_exact_zeros_enforce_is_right_after_one_check():
 
 
 @pytest.mark.parametrize("field", FIELDS)
+@pytest.mark.usefixtures("in_doubles")
 def test_cancellation_in_one_step_of_a_large_job_raises_inexact(client, field):
     problem = widened(lossy.second_eigenvector(field_of(field), 10, rows=1, calm_rows=40))
     assert_wrong_and_says_so(problem, submit(client, problem, gang_size=5))
 
 
 @pytest.mark.parametrize("field", FIELDS)
+@pytest.mark.usefixtures("in_doubles")
 def test_cancellation_between_65536_slices_raises_inexact(client, field):
     problem = nearly_orthogonal(field_of(field), 65536)
     job = submit(client, problem, sliced_indices=["i"])
@@ -147,6 +153,7 @@ def test_cancellation_between_65536_slices_raises_inexact(client, field):
 
 
 @pytest.mark.parametrize("field", FIELDS)
+@pytest.mark.usefixtures("in_doubles")
 def test_loss_spread_over_a_job_of_65536_slices_raises_inexact(client, field):
     problem = lossy.widen(lossy.second_eigenvector(field_of(field), 10), 1024)
     problem = lossy.with_slices(problem, 65536)
@@ -200,6 +207,7 @@ def test_a_zero_by_symmetry_passes_with_atol_and_is_otherwise_marked_inexact(clu
     assert harrow.einsum("ab,ba", z, one, atol=1e-12, client=client) == 0
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_atol_may_be_a_result_beyond_the_range_of_floats():
     huge = [np.array(1e300)] * 3
     arrays, inputs = [np.diag([1.0, -1]), np.eye(2), *huge], ["ab", "ba", "", "", ""]
@@ -234,6 +242,7 @@ def test_an_underflow_that_decides_the_answer_is_named_as_the_cause(sign, verify
     assert alarm.value.cause == "underflow"
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_complex_sector_that_no_single_bond_shows_raises_inexact_if_it_is_narrow(client):
     problem = sectors.odd_parity(field_of("complex"), 10)
     problem = lossy.with_slices(lossy.widen(problem, 2), 65536)
@@ -268,6 +277,7 @@ def test_a_sum_within_one_tensor_is_exact_however_it_cancels(equation):
     assert harrow.einsum(equation, terms if equation == "i->" else np.diag(terms)) == 1e-75
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_an_error_in_a_term_that_single_precision_drops_is_not_missed():
     """The second entry is 1e-60 of the first and loses 14 digits, and then comes back."""
     a, b = np.random.default_rng(0).standard_normal((2, 64))

@@ -142,7 +142,7 @@ def test_down_ends_the_processes_of_a_renamed_folder_but_not_those_of_a_copied_o
 def test_an_infinite_tolerance_is_sent_and_no_number_is_refused(cluster, tmp_path):
     with open(file := tmp_path / "cancelling.npz", "wb") as opened:
         as_network([np.array([0.1, 1e-12, -0.1]), np.ones(3)], "aa", "").write(opened)
-    submit = ("submit", file, "--wait", "--dir", cluster.directory)
+    submit = ("submit", file, "--wait", "--dir", cluster.directory, "--precision", "double")
     assert run_command(*submit).returncode == 4
     assert run_command(*submit, "--tolerance", "inf").returncode == 0
     for flag in ("--tolerance", "--max-width", "--planning-seconds"):

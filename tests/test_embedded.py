@@ -35,6 +35,7 @@ def test_verifying_gives_the_same_answer_and_a_measured_error():
 
 
 @pytest.mark.parametrize("options", [{}, {"verify": True}, {"sliced_indices": ["i"]}], ids=str)
+@pytest.mark.usefixtures("in_doubles")
 def test_cancellation_raises_inexact_with_the_result(options):
     rng = np.random.default_rng(0)
     a, b = rng.standard_normal((2, 64))

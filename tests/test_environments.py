@@ -99,6 +99,7 @@ def test_a_complex_norm_gives_the_environments_of_its_own_tensors():
     assert_each_gives_the_value(problem, contract(problem, environments=True, verify=False))
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_an_environment_that_has_lost_its_digits_raises_inexact_though_the_value_has_not():
     rng = np.random.default_rng(0)
     a, b = rng.standard_normal((2, 64))

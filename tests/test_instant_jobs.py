@@ -50,6 +50,7 @@ def test_it_is_done_when_it_is_accepted(client):
     assert result.assurance == "measured" and result.stats.flops > 0
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_it_gives_environments_and_reports_cancellation(client):
     a, b = np.random.default_rng(0).uniform(1, 2, (2, 3, 3))
     result = client.submit(

@@ -71,6 +71,7 @@ def test_a_loss_may_be_blind_to_the_results_scale():
     assert np.allclose(found, gradient(lambda a: a @ b), rtol=1e-10, atol=1e-12)
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_but_a_gradient_that_cancels_still_raises_the_alarm():
     a, b = jax.numpy.ones((1, 1)), np.array([[0.1, 0.2, -0.3]])
 

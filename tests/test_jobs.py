@@ -132,6 +132,7 @@ def test_a_finished_job_outlives_cancelling_but_not_deleting(client):
 
 
 @pytest.mark.instant_and_queued
+@pytest.mark.usefixtures("in_doubles")
 def test_a_result_beyond_its_tolerance_raises_inexact_and_is_still_there(client):
     problem = strip(5, 10)
     with pytest.raises(harrow.Inexact) as alarm:

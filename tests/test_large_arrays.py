@@ -80,6 +80,7 @@ def test_each_product_of_a_batch_has_its_own_error(batch, side, kind):
 
 
 @pytest.mark.parametrize("side", [1, 24])
+@pytest.mark.usefixtures("in_doubles")
 def test_one_product_of_a_batch_that_cancels_or_underflows_is_not_missed(side):
     a, b = np.random.default_rng(0).normal(size=(2, 9000 // side**2, side, 24))
     a[5] *= 1e-200
@@ -146,6 +147,7 @@ def test_neither_threads_nor_the_program_change_a_bit(equation):
     assert all(np.array_equal(one, found[0]) for one in found)
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_product_in_doubt_is_checked_like_any_other():
     a, b = np.random.default_rng(0).normal(size=(2, 100, 100))
     with pytest.raises(harrow.Inexact, match="cancel"):

@@ -15,6 +15,8 @@ from harrow.problems import reason_of_loss
 
 from .releases.record_results import batch, results
 
+pytestmark = pytest.mark.usefixtures("module_in_doubles")
+
 ONES = np.ones(2)
 
 

@@ -41,6 +41,7 @@ def test_a_sound_job_passes_its_first_check_and_all_its_audits(client, recipe, p
 
 @pytest.mark.parametrize("family", ["short sums", "sums of 16", "equal entries"])
 @pytest.mark.parametrize("probe", [False, True])
+@pytest.mark.usefixtures("in_doubles")
 def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
     causes = []
     for seed, digits in enumerate([0.5, 1, 1.5, 2, 9]):
@@ -55,6 +56,7 @@ def test_roundings_that_go_one_way_are_covered(family, probe, tmp_path):
 
 @pytest.mark.parametrize("field", ["real", "complex"])
 @pytest.mark.parametrize("family", [name for name in biases.FAMILIES if "shrunk" in name])
+@pytest.mark.usefixtures("in_doubles")
 def test_no_error_hides_in_a_sector_that_noise_shrinks_away(family, field, tmp_path):
     for seed in range(6):
         problem = biases.FAMILIES[family](Field(field, np.random.default_rng(seed)), 6)

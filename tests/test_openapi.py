@@ -22,6 +22,7 @@ OPERATIONS = {
     if method != "parameters"
 }
 EVERY_OPTION = {
+    "precision": "double",
     "probe": False,
     **{"name": "openapi", "owner": "openapi", "priority": -1, "tolerance": 1e-8, "verify": True},
     **{"path": [[0, 1]], "sliced_indices": ["a"], "min_slices": 2, "max_width": 9, "gang_size": 1},

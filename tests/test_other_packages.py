@@ -176,6 +176,7 @@ assert harrow.Optimizer()(["a", "a"], "", {"a": 2}) == [(0, 1)]
     subprocess.run([sys.executable, "-c", script], check=True)
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_an_amplitude_that_cancels_is_not_rounded_before_it_is_checked():
     gates = [("RY", 0.7, 0), ("RY", -0.7 + 1e-12, 0), ("CX", 0, 1)]
     with pytest.raises(harrow.Inexact):

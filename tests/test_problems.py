@@ -105,6 +105,7 @@ def test_the_command_names_the_inexact_problems(tmp_path):
     assert run.returncode != 0 and summary["inexact"] and summary["problems"]["listed"] == [1, 3]
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_an_amplitude_that_cancels_raises_alone(where):
     circuit = qtn.Circuit(2, gate_contract=False)
     for angle in (0.7, 0.4, -1.1 + 1e-12):
@@ -117,6 +118,7 @@ def test_an_amplitude_that_cancels_raises_alone(where):
     assert abs(harrow.amplitudes(circuit, ["00", "10"], atol=1e-12, **where).value[1]) < 1e-12
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_forbidden_amplitude_is_a_zero_in_its_batch_but_has_no_logarithm():
     circuit = qtn.Circuit(1, gate_contract=False)
     for angle in (0.7, 0.4, -1.1):
@@ -128,6 +130,7 @@ def test_a_forbidden_amplitude_is_a_zero_in_its_batch_but_has_no_logarithm():
             use()
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
     circuit = qtn.Circuit(1, gate_contract=False)
     for angle in (0.7, 0.4, -1.1) * 100:
@@ -139,6 +142,7 @@ def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
 
 
 @pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="a known issue: see N1622")
+@pytest.mark.usefixtures("in_doubles")
 def test_and_one_that_a_rougher_synthesis_allows():
     circuit = qtn.Circuit(1, gate_contract=False)
     for angle in (0.7, 0.4, -1.1) * 100:
@@ -147,6 +151,7 @@ def test_and_one_that_a_rougher_synthesis_allows():
 
 
 @pytest.mark.parametrize("left", [0, 1e-10])
+@pytest.mark.usefixtures("in_doubles")
 def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
     a, b = np.random.default_rng(0).normal(size=(2, 3, 6))
     for problem, value in (1, left), (2, 0):
@@ -160,6 +165,7 @@ def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
         assert sums.value == pytest.approx([a[0] @ b[0], 0, 0], abs=1e-14)
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_zero_that_a_weight_has_enlarged_is_withheld():
     rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
     z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
@@ -203,6 +209,7 @@ ZEROS = {
 
 @pytest.mark.parametrize("zero", ZEROS)
 @pytest.mark.parametrize("way", ENLARGEMENTS)
+@pytest.mark.usefixtures("in_doubles")
 def test_a_zero_is_withheld_however_it_was_enlarged(way, zero):
     z = batch_with_a_zero(**ZEROS[zero])
     assert z.value == pytest.approx([1.8, 0], abs=1e-9)
@@ -213,6 +220,7 @@ def test_a_zero_is_withheld_however_it_was_enlarged(way, zero):
 
 @pytest.mark.parametrize("zero", ZEROS)
 @pytest.mark.parametrize("scale", [1, 1e-100, 1e100])
+@pytest.mark.usefixtures("in_doubles")
 def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(scale, zero):
     z = batch_with_a_zero(**ZEROS[zero]) * scale
     masked, residual = z * [0, 1], z - z.value
@@ -254,6 +262,7 @@ def test_a_density_matrix_with_weights_on_its_legs_has_its_zeros(size):
     assert np.allclose(rho, np.diag(weights**2))
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_small_problem_that_has_lost_some_digits_is_not_taken_for_zero():
     terms = np.array([[0.3, 0.4], [1e-30, -1e-30 + 1e-39]])
     with pytest.raises(harrow.Inexact):
@@ -272,6 +281,7 @@ def test_a_thousand_amplitudes_of_a_random_circuit_pass():
     )
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_more_problems_than_a_page_holds_keep_their_places():
     rng = np.random.default_rng(1)
     left, right = rng.uniform(1, 2, (300, 3, 2)), -rng.uniform(1, 2, (300, 700, 2))
@@ -284,6 +294,7 @@ def test_more_problems_than_a_page_holds_keep_their_places():
     np.testing.assert_allclose(found.value[[7, 250], 0, [699, 3]], (1 + 1e-13) - 1, 1e-10)
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     rows = np.random.default_rng(2).normal(size=(100_000, 2))
     rows[5] = [1 + 2e-7, -1]
@@ -298,6 +309,7 @@ def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
         harrow.einsum("bi,bi->b", rows, np.ones_like(rows))
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_einsum_excuses_no_problem_of_the_usual_size():
     rows = np.random.default_rng(3).uniform(1, 2, (100_000, 2))
     rows[0] = 1e8
@@ -324,6 +336,7 @@ def test_nor_does_a_huge_term_that_is_added_to_another_problem():
     np.testing.assert_allclose((z + np.array([1e100, 0])).log10(), [100, -300])
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_configurations_are_problems_also_if_one_tensor_has_all_sites():
     states = np.ones((2, 2, 2))
     states[0, 0] = 0.3, -0.1 - 1e-13
@@ -402,6 +415,7 @@ def test_an_amplitude_that_underflows_is_not_taken_for_a_forbidden_one():
 
 
 @pytest.mark.parametrize("lost", [0, 1e-10])
+@pytest.mark.usefixtures("in_doubles")
 def test_no_inexact_problem_passes_however_many_there_are(where, lost):
     a, b = np.random.default_rng(0).uniform(1, 2, size=(2, 3000, 4))
     cancel = np.arange(3000) % 100 != 0
@@ -424,6 +438,7 @@ def test_a_sweep_over_two_parameters_makes_the_same_job_in_every_process(output)
     assert list(problems_as_samples(network).structure.sample_index) == [output[0]]
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry():
     sizes = np.array([0.7, 1e40])
     norms = harrow.contract([sizes, np.ones(2)], ["t", "t"], "t")

@@ -144,6 +144,7 @@ def test_each_sample_has_its_own_exponent(where):
         _ = results.value
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_a_bad_sample_raises_alone_and_only_doubtful_ones_run_again(where):
     terms = np.random.default_rng(0).uniform(-2, -1, (20, 3))
     terms[7], terms[11] = [0.1, 0.2, -0.3], [0.1, 0.2, -0.30003]
@@ -178,6 +179,7 @@ def test_an_underflow_is_judged_for_its_own_sample(where, sign):
 
 
 @pytest.mark.parametrize("small", [1, 1e-17, 1e-40])
+@pytest.mark.usefixtures("in_doubles")
 def test_no_estimate_is_below_the_exact_error(small):
     """Long sums drop their small terms, and the large ones then cancel to any degree."""
     rng = np.random.default_rng(1)

@@ -13,6 +13,8 @@ from bench.accuracy.plain_numpy import sweep_path
 from bench.workloads.lossy import Field, widen
 from bench.workloads.problem import Problem
 
+pytestmark = pytest.mark.usefixtures("module_in_doubles")
+
 FIELDS = pytest.mark.parametrize("field", ["real", "complex"])
 SEEDS = range(4)
 GENTLE_STEPS = 24

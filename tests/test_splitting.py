@@ -171,6 +171,7 @@ def test_a_doubt_that_only_splitting_has_raised_is_settled_with_whole_tensors(ru
     assert result.stats.runs >= 3 + 2
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_digits_that_whole_tensors_lose_too_raise_an_alarm(run):
     with pytest.raises(harrow.Inexact) as alarm:
         run(needing_whole_tensors(low_rank.cancelling_and_picked_out_later))

@@ -10,6 +10,8 @@ from bench.accuracy.mixing import shrunk_by_mixing
 from bench.accuracy.plain_numpy import sweep_path
 from bench.workloads.lossy import Field
 
+pytestmark = pytest.mark.usefixtures("module_in_doubles")
+
 SEEDS = range(6)
 GENTLE = {"bits": 65, "steps": 60, "depth": 45}
 

@@ -212,6 +212,7 @@ def test_tiles_that_are_cut_into_chunks_give_the_state_vectors_amplitude():
     assert_right(problem, contract(problem))
 
 
+@pytest.mark.usefixtures("in_doubles")
 def test_the_check_sees_a_cancellation_and_an_underflow_in_sectors():
     arrays, inputs, output = peps_norm(3, 6, *SPIN)
     first, last = arrays[0], arrays[-1]

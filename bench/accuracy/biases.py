@@ -112,17 +112,17 @@ def shrunk_first(field: Field, digits: float) -> Problem:
 
 
 def lost_sector(
-    field: Field, bits: float, rounds: int, steps: int, sector: float = 1e-4
+    field: Field, bits: float, rounds: int, steps: int, sector: float = 1e-4, total: int = 55
 ) -> Problem:
     """The answer loses a small sector at once, and a check's own noise shrinks it away.
 
     In each round the sector x becomes (x + x / loss) - x, and is then enlarged by the loss: in so
-    many `steps` of their own, or with none in the subtraction. The first loss is total, and the
-    others are of about so many `bits`.
+    many `steps` of their own, or with none in the subtraction. The first loss is of `total` bits,
+    which are all, and the others are of about so many `bits`.
     """
     rng, matrices = field.rng, []
     copy = np.array([[1.0, 0, 0, 0], [0, 1, 1, 1], [0, 0, 0, 0], [0, 0, 0, 0]])
-    for loss in 2.0**55, *2 ** rng.uniform(bits - 0.5, bits + 0.5, rounds):
+    for loss in 2.0**total, *2 ** rng.uniform(bits - 0.5, bits + 0.5, rounds):
         gain = 1 if steps else loss
         add = np.array([[1, 0, 0, 0], [0, 1, 0, 0], [0, 1 / loss, 0, 0], [0, 0, 0, 1]])
         subtract = np.array([[1, 0, 0, 0], [0, gain, 0, 0], [0, 0, 0, 0], [0, -gain, 0, 0]])

@@ -14,7 +14,7 @@ import harrow
 
 from ..workloads import lossy, low_rank, sectors
 from ..workloads.disguise import shuffle
-from ..workloads.problem import Labels, Problem
+from ..workloads.problem import Labels, Problem, Scaled, SsaPath
 from . import biases, blind_spots, circuits, classical, dynamics, states
 from .exact import exactly
 from .narrow import with_exchanges
@@ -132,7 +132,17 @@ def way_of(family: str, number: int) -> Way:
     return WAYS[(number + len(family)) % len(WAYS)]
 
 
-def run_trial(setting: Setting, family: str, number: int) -> Outcome:
+class Trial(NamedTuple):
+    problem: Problem
+    sliced: Labels
+    contract: Callable[..., harrow.Result]  # Gives it to Harrow, with any options.
+    way: Way
+    digits: float
+    tolerance: float
+    exact: Scaled | None  # If long double cannot judge it.
+
+
+def make_trial(setting: Setting, family: str, number: int) -> Trial:
     rng = np.random.default_rng([setting.seed, number, *family.encode()])
     share = (number + rng.random()) / setting.trials
     digits = float(np.interp(share, SHARES, HARD_DIGITS if setting.hard else DIGITS))
@@ -168,9 +178,20 @@ def run_trial(setting: Setting, family: str, number: int) -> Outcome:
         circuit = amplitude.circuit()
         problem = amplitude.problem(circuit)
         contract = partial(harrow.amplitude, circuit, amplitude.bits)
+    return Trial(problem, sliced, contract, way, digits, tolerance, exact)
 
+
+def path_of(trial: Trial) -> SsaPath:
+    return trial.problem.ssa_path or _plan(trial.problem, sliced_indices=trial.sliced).ssa_path
+
+
+def run_trial(setting: Setting, family: str, number: int) -> Outcome:
+    """In doubles alone, since long double could not judge a wide run: see wide.py."""
+    trial = make_trial(setting, family, number)
+    problem, sliced, contract, way, digits, tolerance, exact = trial
+    contract = partial(contract, precision="double")
     result, alarm = _result_and_alarm(partial(contract, tolerance=tolerance), setting, way)
-    path = problem.ssa_path or _plan(problem, sliced_indices=sliced).ssa_path
+    path = path_of(trial)
     reference = exact or in_long_double(problem, path, setting.cache)
     by_numpy = in_double(problem, path, sliced)
     return Outcome(

@@ -12,7 +12,7 @@ from .circuits.state import exact_state
 from .client.client import Client
 from .embedded import contract, contract_problems
 from .errors import Inexact, Refused
-from .network import Network, as_network
+from .network import Network, as_network, in_doubles_only
 from .observables.configurations import network_of_amplitudes
 from .observables.states import is_state
 from .options import check_job_keywords
@@ -106,7 +106,7 @@ def amplitude_network(circuit: Any, bits: Bits, *, by: str | None = None) -> Net
     """
     circuit = _read_circuit(circuit, by)
     fixed, output = _read_bits(bits, circuit.qubits)
-    return _with_open_qubits(_selected(circuit, fixed), [], output)
+    return _with_open_qubits(circuit, _selected(circuit, fixed), [], output)
 
 
 def amplitudes_network(
@@ -230,14 +230,16 @@ def _closed_network(
             selected = entries[tuple(places[label] for label in varying + own)]
             tensor.modify(data=selected, inds=[*axes, *others])
     network |= Tensor(np.ones(shape), axes)  # In case they differ in no qubit.
-    return _with_open_qubits(network, axes, output)
+    return _with_open_qubits(circuit, network, axes, output)
 
 
-def _with_open_qubits(tensors: Any, axes: list[str], qubits: list[str]) -> Network:
+def _with_open_qubits(
+    circuit: Circuit, tensors: Any, axes: list[str], qubits: list[str]
+) -> Network:
     """The amplitudes over open qubits are one problem, also where diagonal gates share an index."""
     network = as_network(tensors, None, [*axes, *qubits])
     network.structure.joint = [label for label in qubits if len(tensors.ind_map[label]) > 1]
-    return network
+    return network if circuit.has_given_matrices else in_doubles_only(network)
 
 
 def _deep_labels(network: Any, labels: Container[str]) -> list[str]:

@@ -8,7 +8,6 @@ import bisect
 import contextlib
 import itertools
 import json
-import math
 import os
 from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -23,6 +22,7 @@ from .counts import Counting, may_be_exact_count
 from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .inherited_errors import InheritedErrors
+from .lost_digits import contract_problems_by, contract_samples_by
 from .network import Labels, Network, as_network, as_structure, is_from_quimb
 from .options import (
     LISTS_OF_SWEEPS,
@@ -157,7 +157,21 @@ def contract_problems(
     progress: bool | None = None,
     **options: Any,
 ) -> Result:
+    """Further jobs restore those that have lost their digits, as far as they can."""
+    return contract_problems_by(
+        lambda part, own: _run_problems(part, optimize, client, progress, own), network, options
+    )
+
+
+def _run_problems(
+    network: Network,
+    optimize: Any,
+    client: Client | None,
+    progress: bool | None,
+    options: dict[str, Any],
+) -> Result:
     """If some are lost beside the largest, a second job gives each its own exponent."""
+    options = dict(options)
 
     def run_apart() -> Result | None:
         if apart := problems_as_samples(network):
@@ -202,8 +216,9 @@ def contract_many(
         return no_results(network.shape)
     if 0 in network.shape:
         raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
-    results: Results = _run(network, optimize, client, progress, options)
-    return results
+    return contract_samples_by(
+        lambda part, own: _run(part, optimize, client, progress, own), network, options
+    )
 
 
 def _run(
@@ -222,8 +237,8 @@ def _run(
         return read_samples(summary, content.tobytes(), network.structure, Counting.of(network))
     if summary["environments"]:
         return read_environments(summary, content.tobytes(), network.structure)
-    mantissa = content.view(element_type(summary))[: math.prod(summary["shape"])]
-    result = checked_result(summary, mantissa.reshape(summary["shape"]), network.structure.output)
+    numbers = content.view(element_type(summary))
+    result = checked_result(summary, numbers, network.structure.output)
     counting = Counting.of(network) if may_be_exact_count(result) else None
     return counting.proved(result) if counting else result
 
@@ -240,8 +255,13 @@ def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarra
             whole = "--out-samples" if network.structure.sample_index else "--out-environments"
             summary = _report("run", source, whole, target, options=options)
             return summary, np.fromfile(target, np.uint8)
-        summary = _report("run", source, "--out-mantissa", target, options=options)
-        return summary, np.load(target).reshape(-1).view(np.uint8)
+        with TemporaryFile() as low_parts:
+            saving = ("--out-mantissa", target, "--out-low-parts", low_parts)
+            summary = _report("run", source, *saving, options=options)
+            numbers = np.load(target).reshape(-1)
+            if summary["low_parts"]:
+                numbers = np.concatenate([numbers, np.load(low_parts).reshape(-1)])
+        return summary, numbers.view(np.uint8)
 
 
 def plan(

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .network import Labels, Structure
-from .problems import unless_inexact, with_own_verdicts
+from .problems import precision_of, unless_inexact, with_own_verdicts
 from .result import Result, Stats
 from .sweeps.means import Legend
 from .values.entries import normalised, quiet
@@ -38,6 +38,7 @@ def read_environments(
         return Legend.read(legend).means(readings) if legend.size else readings
     given = as_given(environments, structure)
     result = value._with(stats=Stats(summary["stats"]), labels=(), environments=given)
+    result = result._with(precision=precision_of(summary))
     return unless_inexact(summary, result)
 
 

@@ -79,7 +79,7 @@ class InheritedErrors:
 
         assurance = weakest_assurance(one.assurance for one in (value, *self.found.values()))
         result = Result._of(None, entries, value._are_problems, assurance, value.labels)
-        result = result._with(stats=Stats.total([value.stats, stats]))
+        result = result._with(stats=Stats.total([value.stats, stats]), precision=value.precision)
         if alarm:
             raise Inexact(result._accepted(), alarm.cause, alarm.reason)
         if failed.any() and not value._are_problems:
@@ -106,6 +106,7 @@ class InheritedErrors:
             errors = np.where(own.log2_errors > -math.inf, np.maximum(errors, math.ulp(0)), 0)
             sizes[number] = np.asarray(sizes[number] + errors)
         loose = {"tolerance": _TOLERANCE_OF_BOUND, "atol": None, "atol_exp2": None, "verify": None}
+        loose["precision"] = None
         try:
             bound = job(replace(network, arrays=sizes), options | loose)
         except Inexact as alarm:

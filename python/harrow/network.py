@@ -3,13 +3,14 @@
 The engine checks networks. Only what cannot be written to a file at all is refused here.
 """
 
+import copy
 import itertools
 import json
 import operator
 import string
 from collections import Counter
 from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import IO, Any
 
 import numpy as np
@@ -34,6 +35,9 @@ class Structure:
     `given` are the inputs as the user knows them. The signs of fermions may add axes and tensors.
     """
 
+    #: Keeps its job from wide arithmetic, whose check would not cover the rounding of an entry.
+    doubles_only = False
+
     def __init__(
         self,
         inputs: Iterable[Labels],
@@ -57,7 +61,7 @@ class Structure:
     def to_json(self, extra_scalars: int = 0) -> bytes:
         names = self.names
         inputs = [[names[label] for label in labels] for labels in self.inputs]
-        structure = {
+        structure: dict[str, Any] = {
             "inputs": inputs + [[]] * extra_scalars,
             "output": [names[label] for label in self.output],
             "size_dict": {
@@ -70,6 +74,8 @@ class Structure:
             structure["joint"] = [names[label] for label in self.joint]
         for label in self.sample_index:
             structure["sample_index"] = names[label]
+        if self.doubles_only:
+            structure["doubles_only"] = True
         return json.dumps(structure, separators=(",", ":")).encode()
 
 
@@ -100,6 +106,13 @@ class Network:
     def write(self, file: IO[bytes]) -> None:
         """Writes the .npz file that the `harrow` command and the HTTP API take."""
         np.savez(file, **self.entries())
+
+
+def in_doubles_only(network: Network) -> Network:
+    """Unlike the option `precision`, this is understood by a cluster of any release."""
+    structure = copy.copy(network.structure)
+    structure.doubles_only = True
+    return replace(network, structure=structure)
 
 
 def as_network(

@@ -35,6 +35,7 @@ _PLANNER_OPTIONS = {
     "objective",
     "path",
     "planning_seconds",
+    "precision",
     "seed",
     "probe",
     "readings",

@@ -12,6 +12,7 @@ from .errors import Inexact
 from .old_pickles import Stored
 from .result import Result, Stats, of_problems
 from .values.entries import Entries, Mask, Selection, log2_of, normalised, quiet
+from .values.low_parts import LowParts
 from .values.numbers import Losses
 from .values.rule import inexact, with_failures
 from .values.shared import Shared
@@ -19,6 +20,7 @@ from .zeros import are_zeros_of_job, are_zeros_of_samples
 
 _LOG2_FAINT = -900  # A problem whose very error is so far below the largest is out of its range.
 _MOST_ERROR_OF_MANY_STEPS = 1e-6  # A smaller one does not show that anything has cancelled.
+_ROUNDING = 2.0**-53
 CAUSES = ("", "cancellation", "underflow")  # By the engine's verdict.
 _REMEDIES = {
     "cancellation": "if it should be zero or tiny, pass an `atol`, and otherwise raise `tolerance`",
@@ -29,21 +31,37 @@ Problems = OwnExponents = _Log2Errors = Stored  # Earlier pickles name them.
 
 
 def checked_result(
-    summary: dict[str, Any], mantissa: NDArray[Any], labels: tuple[Hashable, ...] | None
+    summary: dict[str, Any], numbers: NDArray[Any], labels: tuple[Hashable, ...] | None
 ) -> Result:
-    """From the JSON that the API and the command share. Raises Inexact."""
+    """From the JSON that the API and the command share, and its file. Raises Inexact."""
+    size = math.prod(summary["shape"])
+    mantissa = numbers.reshape(-1)[:size].reshape(summary["shape"])
     estimate = _figure(summary["error_estimate"])
     shared = Shared(mantissa, summary["exp2"], estimate, summary["log2_error"])
+    low_parts, rounding = None, 0.0
+    if of_both := summary.get("low_parts"):
+        low = numbers.reshape(-1)[size : 2 * size].reshape(mantissa.shape)
+        log2_error = -math.inf if estimate == 0 else _figure(of_both["log2_error"])
+        low_parts, rounding = LowParts(mantissa, low, shared.exp2, log2_error, estimate), _ROUNDING
+        if 0 < (own := _figure(of_both["error_estimate"])) < math.inf:  # The mantissa has more.
+            log2_error += math.log2(1 + rounding / own)
+            shared = Shared(mantissa, shared.exp2, own + rounding, log2_error)
     entries, losses = None, None
     if found := summary.get("problems"):
         own_axes = tuple(axis for axis in range(mantissa.ndim) if axis not in found["axes"])
-        error = _figure(found["error_of_others"])
+        error = _figure(found["error_of_others"]) + rounding
         shared = replace(shared, own_axes=own_axes, error_of_problems=error)
         if found["inexact"]:
             entries, losses = _with_verdicts(summary, shared)
     result = Result._of(shared, entries, bool(found), summary["assurance"], labels)
     result = result._with(stats=Stats(summary["stats"]), _losses=losses)
+    result = result._with(precision=precision_of(summary), _low_parts=low_parts)
     return result if found else unless_inexact(summary, result)
+
+
+def precision_of(summary: dict[str, Any]) -> str:
+    """An earlier release has only doubles."""
+    return str(summary.get("precision", "double"))
 
 
 def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
@@ -100,7 +118,8 @@ def with_own_verdicts(
 def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, ...]) -> Result:
     """The same job's result, with its problems on the first axis, as its alarm then says."""
     entries = result._entries(select)
-    sorted_ = of_problems(entries, result.assurance, labels)._with(stats=result.stats)
+    sorted_ = of_problems(entries, result.assurance, labels)
+    sorted_ = sorted_._with(stats=result.stats, precision=result.precision)
     if not (entries.doubts and result._losses):
         return sorted_
     failure = entries.doubts.failure

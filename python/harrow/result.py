@@ -77,6 +77,8 @@ class Result(Numbers):
     """
 
     stats: Stats
+    #: "wide" if any of it was contracted in wide arithmetic: see docs/wide-arithmetic.md.
+    precision = "double"
     #: Of each axis. None if they are unknown, as for a job that another program submitted.
     labels: Labels | None
     #: With `environments=True`, by tensor: this value's derivative by it, not conjugated.
@@ -170,7 +172,9 @@ class Result(Numbers):
         return moved._with(labels=labels)
 
     def _taken(self, select: Selection, labels: Labels | None) -> "Result":
-        return self._giving(self._entries(select), labels)
+        taken = self._giving(self._entries(select), labels)
+        low_parts = self._low_parts and self._low_parts.taken(select)
+        return taken._with(precision=self.precision, _low_parts=low_parts)
 
     def _giving(self, entries: Entries, labels: Labels | None) -> "Result":
         return Result._of(None, entries, self._are_problems, self.assurance, labels)

@@ -21,7 +21,8 @@ from .values.entries import normalised, quiet
 # By their numbers in a record. No sample is certified.
 _ASSURANCES = ("unchecked", "measured", "bounded")
 _STRONGEST = len(_ASSURANCES) - 1
-_HEAD = [("assurance", "u1"), ("inexact", "u1"), ("unused", "<u2"), ("runs", "<u4")]
+_HEAD = [("assurance", "u1"), ("inexact", "u1"), ("wide", "u1"), ("unused", "u1"), ("runs", "<u4")]
+_PRECISIONS = ("double", "wide")
 _OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 
 
@@ -113,9 +114,10 @@ class Results(Sequence[Result]):
             stats = Stats(self.stats, runs=int(record["runs"].max()))
             return self._proved(whole._with(stats=stats))
 
-        level, cause, _, runs, value, *environments = record.item()
+        level, cause, is_wide, _, runs, value, *environments = record.item()
         assurance = _ASSURANCES[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
+        result = result._with(precision=_PRECISIONS[is_wide])
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
             result = result._with(environments=as_given(outputs, self._structure))
@@ -179,4 +181,5 @@ def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Res
     entries = normalised(spread(values["mantissa"]), exp2, log2_errors - exp2)
     assurance = _ASSURANCES[records["assurance"].min(initial=_STRONGEST)]
     verdicts = records["inexact"]
-    return with_own_verdicts(entries, verdicts, spread(verdicts > 0), axes, assurance, labels)
+    result = with_own_verdicts(entries, verdicts, spread(verdicts > 0), axes, assurance, labels)
+    return result._with(precision=_PRECISIONS[records["wide"].max(initial=0)])

@@ -1,5 +1,6 @@
 """Networks of one structure with many sets of values, each of which is a *sample*."""
 
+import copy
 import math
 from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
@@ -81,8 +82,8 @@ def problems_as_samples(network: Network) -> Network | None:
     indices = list(problem_indices(old))
     if old.sample_index or not 1 < math.prod(old.sizes[one] for one in indices) <= _MOST_SAMPLES:
         return None
-    structure = Structure(old.inputs, old.output, old.sizes, old.given)
-    structure.joint, structure.sample_index = old.joint, indices[:1]  # The engine adds the others.
+    structure = copy.copy(old)
+    structure.sample_index = indices[:1]  # The engine adds the others.
     return replace(network, structure=structure)
 
 

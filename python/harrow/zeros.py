@@ -18,6 +18,7 @@ from .values.shared import on_one_exponent
 # transpiled circuit leave about 1e-14 of it.
 _LEAST_NOISE = 2.0**-43
 _NOISE_PER_ESTIMATE = 2.0**-7  # An estimate is usually 1,024 times the noise.
+_FURTHER_BITS_OF_WIDE = 46
 
 Yardstick = Stored  # Earlier pickles name it.
 
@@ -27,9 +28,15 @@ def are_zeros_of_job(summary: dict[str, Any], sizes: NDArray[Any], failed: Mask)
     log2_error = summary["problems"]["log2_error_of_inexact"]
     if summary["inexact_cause"] != "cancellation" or log2_error is None:
         return False
+    # What wide numbers have left with a few digits, doubles could not have told from zero.
+    spare_bits = _FURTHER_BITS_OF_WIDE if summary.get("precision") == "wide" else 0
+    log2_error += spare_bits
     # Of n zeros, one may by luck have an estimate that is n times smaller than usual.
     least_error = summary["problems"].get("least_error_of_inexact")
-    if least_error is not None and 4 * least_error * summary["problems"]["inexact"] < 1:
+    if (
+        least_error is not None
+        and 4 * least_error * summary["problems"]["inexact"] < 2.0**-spare_bits
+    ):
         return False
     with np.errstate(divide="ignore"):
         log2_size = np.log2(sizes[failed].max()) + summary["exp2"]

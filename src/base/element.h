@@ -1,19 +1,33 @@
 // The kinds of number that a tensor can hold. All the tensors of one run have the same kind.
-// A complex number is stored as its real part followed by its imaginary part.
+// A complex number is stored as its real part followed by its imaginary part. A *wide* number is
+// the sum of two doubles: see tensor/wide/number.h.
 #pragma once
 
 #include <complex>
 #include <cstdint>
 #include <type_traits>
 
+#include "base/error.h"
 #include "base/units.h"
 
 namespace harrow {
 
-enum class ElementType : std::uint8_t { kComplex128, kFloat64, kComplex64, kFloat32 };
+enum class ElementType : std::uint8_t {
+  kComplex128,
+  kFloat64,
+  kComplex64,
+  kFloat32,
+  kWideComplex,
+  kWideReal
+};
 
 constexpr bool is_real(ElementType type) {
-  return type == ElementType::kFloat64 || type == ElementType::kFloat32;
+  return type == ElementType::kFloat64 || type == ElementType::kFloat32 ||
+         type == ElementType::kWideReal;
+}
+
+constexpr bool is_wide(ElementType type) {
+  return type == ElementType::kWideComplex || type == ElementType::kWideReal;
 }
 
 constexpr bool is_single(ElementType type) {
@@ -28,11 +42,20 @@ constexpr ElementType in_double(ElementType type) {
   return is_real(type) ? ElementType::kFloat64 : ElementType::kComplex128;
 }
 
-constexpr Bytes size_of(ElementType type) {
-  return (is_single(type) ? 4 : 8) * (is_real(type) ? 1 : 2);
+constexpr ElementType in_wide(ElementType type) {
+  return is_real(type) ? ElementType::kWideReal : ElementType::kWideComplex;
 }
 
-// In either precision.
+// For scaling and measuring, which take wide numbers as twice as many doubles.
+constexpr ElementType as_plain_numbers(ElementType type) {
+  return is_wide(type) ? in_double(type) : type;
+}
+
+constexpr Bytes size_of(ElementType type) {
+  return (is_single(type) ? 4 : is_wide(type) ? 16 : 8) * (is_real(type) ? 1 : 2);
+}
+
+// In any precision.
 constexpr double flops_per_multiply_add(ElementType type) {
   return is_real(type) ? 2 : 8;
 }
@@ -40,6 +63,7 @@ constexpr double flops_per_multiply_add(ElementType type) {
 // Calls `visit` with a zero of the C++ type: visit_element(type, [&]<class T>(T) { ... }).
 template <class Visit>
 decltype(auto) visit_element(ElementType type, Visit&& visit) {
+  HARROW_CHECK(!is_wide(type));
   if (type == ElementType::kFloat64) return visit(double());
   if (type == ElementType::kComplex64) return visit(std::complex<float>());
   if (type == ElementType::kFloat32) return visit(float());

@@ -18,6 +18,7 @@ struct ResultOutput {
   // The files to save, each empty for none. The value and the mantissa exclude each other.
   Path value_file;
   Path mantissa_file;
+  Path low_parts_file;
   Path environments_file;  // See docs/formats/environments.md.
 
   const Path& npy_file() const { return value_file.empty() ? mantissa_file : value_file; }

@@ -71,6 +71,12 @@ ResultEntries::ResultEntries(const nlohmann::json& summary, const File& file)
   }
 }
 
+ResultEntries ResultEntries::low_parts() const {
+  ResultEntries low = *this;
+  low.start_ = count() * element_bytes_;
+  return low;
+}
+
 std::uint64_t ResultEntries::count() const {
   return product_of(shape_);
 }
@@ -81,7 +87,7 @@ void ResultEntries::for_each(const Visit& visit) const {
   SampleHeads heads;
   heads.value.exp2 = exp2_;
   Shape position(shape_.size());
-  Bytes record = 0, element = 0;
+  Bytes record = 0, element = start_;
   for (std::uint64_t left = count(); left > 0; --left) {
     if (head_bytes > 0) of_heads.read(record, &heads, head_bytes);
     Complex mantissa;

@@ -26,6 +26,9 @@ class ResultEntries {
   // `summary` is a job's "result" in the API. The file must outlive this.
   ResultEntries(const nlohmann::json& summary, const File& file);
 
+  // Of a result that has them: its low parts, as if they were the mantissa.
+  ResultEntries low_parts() const;
+
   bool is_real() const { return element_bytes_ == sizeof(double); }
   // Whether the samples' index is missing from the output. It is then the first axis of shape().
   bool has_sample_axis() const { return has_sample_axis_; }
@@ -39,7 +42,7 @@ class ResultEntries {
 
  private:
   const File& file_;
-  Bytes element_bytes_ = 0;
+  Bytes start_ = 0, element_bytes_ = 0;
   std::int64_t exp2_ = 0;
   Shape shape_;
   bool has_sample_axis_ = false;

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <boost/multiprecision/cpp_bin_float.hpp>
 #include <cmath>
 
 #include "base/error.h"
@@ -24,6 +25,38 @@ void print_entry(Complex mantissa, std::int64_t exp2, bool is_real) {
   const std::string imaginary = fmt::format(" {} {}i", mantissa.imag() < 0 ? '-' : '+',
                                             format_scaled(std::abs(mantissa.imag()), exp2));
   fmt::print("{}{}\n", format_scaled(mantissa.real(), exp2), is_real ? "" : imaginary);
+}
+
+bool has_low_parts(const json& summary) {
+  return !summary.value("low_parts", json()).is_null();
+}
+
+std::vector<Complex> listed(const ResultEntries& entries) {
+  std::vector<Complex> all;
+  entries.for_each([&](Complex number, const SampleHeads&) { all.push_back(number); });
+  return all;
+}
+
+std::string format_wide(double high, double low, std::int64_t exp2) {
+  constexpr int kDigitsAfterPoint = 29;
+  using Digits = boost::multiprecision::number<
+      boost::multiprecision::cpp_bin_float<50, boost::multiprecision::digit_base_10, void,
+                                           std::int64_t>,
+      boost::multiprecision::et_off>;
+  return ldexp(Digits(high) + low, exp2).str(kDigitsAfterPoint, std::ios::scientific);
+}
+
+void print_wide_entries(const ResultEntries& entries, std::int64_t exp2) {
+  const std::vector<Complex> high = listed(entries), low = listed(entries.low_parts());
+  for (std::size_t i = 0; i < high.size(); ++i) {
+    fmt::print("{}", format_wide(high[i].real(), low[i].real(), exp2));
+    const double sign = high[i].imag() < 0 ? -1 : 1;
+    if (!entries.is_real()) {
+      fmt::print(" {} {}i", sign < 0 ? '-' : '+',
+                 format_wide(sign * high[i].imag(), sign * low[i].imag(), exp2));
+    }
+    fmt::print("\n");
+  }
 }
 
 void print_error(double estimate, std::string_view assurance) {
@@ -62,16 +95,20 @@ bool print_text(const json& summary, const ResultEntries& entries) {
     return true;
   }
   print_shape(entries.shape());
-  if (are_few) {
+  if (are_few && has_low_parts(summary)) {
+    print_wide_entries(entries, summary.at("exp2"));
+  } else if (are_few) {
     entries.for_each([&](Complex mantissa, const SampleHeads& heads) {
       print_entry(mantissa, heads.value.exp2, entries.is_real());
     });
   } else {
     fmt::print("value: too many entries to print; --out saves them\n");
   }
-  const json& error = summary.at("error_estimate");
+  const json& error =
+      (has_low_parts(summary) ? summary.at("low_parts") : summary).at("error_estimate");
   print_error(error.is_null() ? INFINITY : error.get<double>(),
               summary.at("assurance").get<std::string>());
+  if (summary.value("precision", "double") == "wide") fmt::print("precision: wide\n");
   return are_few;
 }
 
@@ -85,6 +122,12 @@ bool print_json(json summary, const ResultEntries& entries, std::optional<std::i
       mantissas.push_back({listed.real(), listed.imag()});
       exponents.push_back(own);
     });
+  }
+  if (!mantissas.is_null() && has_low_parts(summary)) {
+    for (const Complex low : listed(entries.low_parts())) {
+      const Complex own = shifted_by(low, summary.at("exp2").get<std::int64_t>() - exp2.value());
+      summary["low_parts"]["mantissa"].push_back({own.real(), own.imag()});
+    }
   }
   summary["shape"] = entries.shape();
   summary["mantissa"] = mantissas;
@@ -152,6 +195,11 @@ ReportedResult report_result(const json& summary, const Path& result_file,
   }
   const ResultEntries entries(summary, file);
   const std::optional<std::int64_t> exp2 = save_as_asked(entries, output);
+  if (!output.low_parts_file.empty() && has_low_parts(summary)) {
+    save_entries(entries.low_parts(), exp2, output.low_parts_file);
+  } else if (!output.low_parts_file.empty()) {
+    print_failure("the result has no low parts to save; ask for them with --precision wide");
+  }
   const bool is_printed = output.format == Format::kJson ? print_json(summary, entries, exp2)
                                                          : print_text(summary, entries);
   if (output.format == Format::kText && !output.mantissa_file.empty() && exp2) {

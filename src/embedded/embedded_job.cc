@@ -51,7 +51,8 @@ std::optional<JobStatus> run_lone_product(const Network& network, const LeafFile
   const PlanRequest& request = submission.plan;
   if (request.environments || request.path || !request.sliced_indices.empty() ||
       request.min_slices > 1 || request.max_width || request.gang_size ||
-      request.symmetry == true || request.is_sweep()) {
+      request.symmetry == true || request.is_sweep() ||
+      submission.accuracy.precision == Precision::kWide) {
     return std::nullopt;
   }
   JobStatus job{.record = {.accepted_at = wall_now()}};
@@ -90,7 +91,7 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   // Environments are excepted: their snapshots would take the memory that the threads need.
   ClusterProfile planned_for = profile;
   if (!submission.plan.environments) planned_for.threads = 1;
-  JobStatus job;
+  JobStatus job{.record = {.tolerance = submission.accuracy.tolerance}};
   job.record.shape.runs = 0;
   const auto prepare = [&](Network network, const LeafFile& leaf_file, const Submission& asked) {
     const Bytes free = scratch.free_bytes();
@@ -117,14 +118,15 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
     const EmbeddedResult result =
         run_embedded(prepared.plan, profile, leaves.path, mantissa_in(scratch), &supervisor);
     add_result(job, result);
-    if (!prepared.if_in_doubt || result.accuracy.any_inexactness() == Inexactness::kNone) break;
+    if (!prepared.if_in_doubt || !may_cure(*prepared.if_in_doubt, result.accuracy)) break;
     Submission again = submission;
     again.constraints = *std::exchange(prepared, {}).if_in_doubt;
     leaves = LeafFile::fresh(leaves.path.concat("+"));
     try {
       prepared = prepare(unpack(leaves, {.value_bytes = scratch.free_bytes()}), leaves, again);
-    } catch (const Refused&) {
-      break;  // The doubt stands.
+    } catch (const Refused& refusal) {  // The doubt stands.
+      if (again.constraints.wide) job.record.submission.emplace().why_not_wide = refusal.what();
+      break;
     }
   }
   return job;

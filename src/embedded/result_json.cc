@@ -30,6 +30,28 @@ json samples_json(const SampleVerdicts& samples) {
   return {{"shape", samples.shape}, {"axes", samples.axes}, {"inexact", samples.inexact}};
 }
 
+std::string reason_for_alarm(const JobStatus& job) {
+  const Accuracy& accuracy = job.result->accuracy;
+  std::string reason = explain_inexact(accuracy);
+  if (accuracy.precision == Precision::kWide) return reason + "; this was in wide arithmetic";
+  const std::optional<StoredSubmission>& submission = job.record.submission;
+  if (!submission || submission->why_not_wide.empty()) return reason;
+  return reason + "; it does not fit in wide arithmetic: " + submission->why_not_wide;
+}
+
+// The errors of a result with low parts are those of both parts together. Most clients read only
+// the mantissa, so they are told its error, unless the tolerance has asked for more digits.
+void describe_low_parts(const JobStatus& job, json& result) {
+  constexpr double kRounding = 0x1p-53;
+  const Accuracy& accuracy = job.result->accuracy;
+  result["low_parts"] = {{"error_estimate", accuracy.error_estimate},
+                         {"log2_error", accuracy.log2_error}};
+  const double estimate = accuracy.error_estimate + kRounding;
+  if (accuracy.error_estimate == 0 || !(estimate <= job.record.tolerance)) return;
+  result["error_estimate"] = estimate;
+  result["log2_error"] = accuracy.log2_error + std::log2(estimate / accuracy.error_estimate);
+}
+
 }  // namespace
 
 json stats_json(const JobStatus& job) {
@@ -53,19 +75,23 @@ json result_json(const JobStatus& job) {
   const JobResult& result = *job.result;
   const Accuracy& accuracy = result.accuracy;
   const bool inexact = accuracy.any_inexactness() != Inexactness::kNone;
-  return {{"shape", result.shape},
-          {"dtype", is_real(result.element) ? "float64" : "complex128"},
-          {"environments", result.environments},
-          {"exp2", result.exp2},
-          {"error_estimate", accuracy.error_estimate},
-          {"log2_error", accuracy.log2_error},
-          {"assurance", name_of(accuracy.assurance)},
-          {"inexact", inexact},
-          {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
-          {"inexact_reason", inexact ? json(explain_inexact(accuracy)) : json()},
-          {"problems", accuracy.problems ? problems_json(*accuracy.problems, job) : json()},
-          {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
-          {"stats", stats_json(job)}};
+  json described{{"shape", result.shape},
+                 {"dtype", is_real(result.element) ? "float64" : "complex128"},
+                 {"environments", result.environments},
+                 {"exp2", result.exp2},
+                 {"error_estimate", accuracy.error_estimate},
+                 {"log2_error", accuracy.log2_error},
+                 {"assurance", name_of(accuracy.assurance)},
+                 {"precision", name_of(accuracy.precision)},
+                 {"low_parts", json()},
+                 {"inexact", inexact},
+                 {"inexact_cause", inexact ? json(name_of(accuracy.any_inexactness())) : json()},
+                 {"inexact_reason", inexact ? json(reason_for_alarm(job)) : json()},
+                 {"problems", accuracy.problems ? problems_json(*accuracy.problems, job) : json()},
+                 {"samples", accuracy.samples ? samples_json(*accuracy.samples) : json()},
+                 {"stats", stats_json(job)}};
+  if (accuracy.has_low_parts) describe_low_parts(job, described);
+  return described;
 }
 
 std::string to_text(const json& value) {

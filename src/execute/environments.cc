@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/hang_detection/tick.h"
+#include "execute/wide/results.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -54,13 +55,18 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
   std::vector<ResultSummary> summaries;
   std::vector<std::byte> scaled(layout.chunk_bytes());
   std::vector<Complex> elements;
-  std::uint64_t written = 0;
+  std::uint64_t written = 0, low_offset = 0;
+  for (std::size_t output = 0; is_wide(type) && output + 1 < layout.output_starts.size(); ++output)
+    low_offset +=
+        static_cast<std::uint64_t>(count_elements(plan.network, axes_of_output(plan, output)));
   for (std::size_t output = 0; output + 1 < layout.output_starts.size(); ++output) {
     const std::uint64_t first = layout.output_starts[output],
                         end = layout.output_starts[output + 1];
     Magnitude whole = total.magnitude_of(first, end);
-    ResultSummary summary{
-        .element = type, .exp2 = whole.largest == 0 ? 0 : whole.exp2, .first_element = written};
+    ResultSummary summary{.element = in_double(type),
+                          .exp2 = whole.largest == 0 ? 0 : whole.exp2,
+                          .low_offset = low_offset,
+                          .first_element = written};
     for (IndexId index : axes_of_output(plan, output)) {
       summary.shape.push_back(plan.network.sizes[index]);
     }
@@ -77,13 +83,19 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
         if (watch.underflowed()) cover_underflow(type, {&part, 1}, layout.chunk_elements, whole);
       }
       elements.resize(std::min(layout.chunk_elements, last - written));
-      for (std::size_t i = 0; i < elements.size(); ++i) {
-        elements[i] = is_real(type) ? part.as<double>()[i] : part.as<Complex>()[i];
+      if (is_wide(type)) {
+        const std::size_t numbers = elements.size() * size_of(type) / sizeof(wide::Number);
+        wide::write_numbers(result, written, {part.as<wide::Number>(), numbers}, summary);
+      } else {
+        for (std::size_t i = 0; i < elements.size(); ++i) {
+          elements[i] = is_real(type) ? part.as<double>()[i] : part.as<Complex>()[i];
+        }
+        write_elements(result, written, elements, summary);
       }
-      write_elements(result, written, elements, summary);
       written += elements.size();
     }
     summary.running = running_errors(whole, summary.largest);
+    wide::note_unmeasured(plan, summary);
     summaries.push_back(std::move(summary));
   }
   total.confirm_reads(total.fingerprint());

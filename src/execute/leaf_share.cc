@@ -46,7 +46,7 @@ double share_of_leaves(const Plan& plan) {
     if (const Value& value = program.values[load->result]; value.blocked()) {
       const ArrayMap map(plan, modes_by_index, axes);
       for (const Mode mode : value.block_modes) {
-        if (map.stride(mode) * size_of(program.element) < kLeafChunkBytes) break;
+        if (map.stride(mode) * size_of(in_double(program.element)) < kLeafChunkBytes) break;
         stretches *= mode.size;
       }
     }
@@ -56,7 +56,7 @@ double share_of_leaves(const Plan& plan) {
 }
 
 bool fetches_leaves_in_parts(const Plan& plan) {
-  return count_all_elements(plan) * size_of(plan.program.element) > kLargestCopiedFile &&
+  return count_all_elements(plan) * size_of(in_double(plan.program.element)) > kLargestCopiedFile &&
          share_of_leaves(plan) < kLeastCopiedShare;
 }
 

@@ -16,6 +16,7 @@
 #include "execute/range_sum.h"
 #include "execute/spare_threads.h"
 #include "execute/tunables.h"
+#include "execute/wide/results.h"
 #include "tensor/dither.h"
 #include "tensor/noise.h"
 
@@ -116,6 +117,7 @@ bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whol
   const ElementType type = layout.element;
   std::vector<std::byte> tile(volume(tile_layout) * size_of(type));
   std::vector<Complex> elements;
+  std::vector<wide::Number> numbers;
   std::vector<std::uint64_t> places(volume(row));
   for (std::uint64_t j = 0; j < places.size(); ++j) places[j] = element_in_tile(j);
   bool underflowed = false;
@@ -132,8 +134,16 @@ bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whol
       const ArrayMap::Place start = tile_place(number) + row_place(i);
       std::uint64_t length = volume(row);  // Padding can only be at a row's end.
       while (length > 0 && !map.holds(start, element_place(length - 1))) --length;
-      elements.resize(length);
       const Part source{&tile[row_in_tile(i) * size_of(type)]};
+      if (is_wide(type)) {
+        const std::uint64_t parts = is_real(type) ? 1 : 2;
+        numbers.resize(length * parts);
+        for (std::uint64_t j = 0; j < numbers.size(); ++j)
+          numbers[j] = source.as<wide::Number>()[places[j / parts] * parts + j % parts];
+        wide::write_numbers(result, start.offset, numbers, summary);
+        continue;
+      }
+      elements.resize(length);
       for (std::uint64_t j = 0; j < length; ++j) {
         const std::uint64_t place = places[j];
         elements[j] = is_real(type) ? source.as<double>()[place] : source.as<Complex>()[place];
@@ -168,12 +178,14 @@ ResultSummary write_result_once(const Plan& plan, const SumLayout& layout, const
   });
   Magnitude whole = std::accumulate(groups.begin() + 1, groups.end(), groups.front(), joined);
 
-  ResultSummary summary{.element = layout.element, .exp2 = whole.largest == 0 ? 0 : whole.exp2};
+  ResultSummary summary{.element = in_double(layout.element),
+                        .exp2 = whole.largest == 0 ? 0 : whole.exp2};
   if (plan.complex_result != ComplexResult::kNone) summary.element = ElementType::kComplex128;
   for (IndexId index : plan.network.output) summary.shape.push_back(plan.network.sizes[index]);
   const bool in_pairs = plan.complex_result == ComplexResult::kBothParts;
   if (in_pairs) summary.shape.pop_back();
-  const Bytes result_size = summary.elements() * size_of(summary.element);
+  if (is_wide(layout.element)) summary.low_offset = summary.elements();
+  const Bytes result_size = (summary.elements() + summary.low_offset) * size_of(summary.element);
   if (size >= kHugePageBytes && !scratch::reserve_memory(result, result_size).empty()) {
     result.resize(result_size);
   }
@@ -182,17 +194,19 @@ ResultSummary write_result_once(const Plan& plan, const SumLayout& layout, const
   bool underflowed = false;
   SpareThreads::share_out(size, [&](ThreadShare share) {
     RangeSum own = open_total();
-    ResultSummary part{.element = summary.element};
+    ResultSummary part{.element = summary.element, .low_offset = summary.low_offset};
     const bool has_lost = write_tiles(layout, own, whole, map, in_pairs, share, result, part);
     const std::lock_guard lock(mutex);
     total.include_reads(own);
     underflowed |= has_lost;
     summary.fingerprint += part.fingerprint;
+    summary.low_fingerprint += part.low_fingerprint;
     summary.largest = std::max(summary.largest, part.largest);
   });
   if (sum.fingerprint) total.confirm_reads(*sum.fingerprint);
   if (underflowed) note_underflow(layout.element, whole);
   summary.running = running_errors(whole, summary.largest);
+  wide::note_unmeasured(plan, summary);
   return summary;
 }
 
@@ -331,6 +345,7 @@ void check_result_file(const ResultSummary& summary, const Path& result_file) {
     fingerprint += visit_share(summary, file, share, [](auto) {});
   });
   require_fingerprint(summary, fingerprint);
+  if (summary.low_offset > 0) check_result_file(wide::low_parts_of(summary), result_file);
   std::string table(std::min<Bytes>(summary.table.size(), file.size()), '\0');
   file.read(file.size() - table.size(), std::as_writable_bytes(std::span(table)));
   if (table != summary.table) {

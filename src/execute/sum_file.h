@@ -23,6 +23,8 @@ struct ResultSummary {
   double largest = 0;  // Of the mantissa's moduli.
   RunningErrors running;
   std::uint64_t fingerprint = 0;  // Of the elements, as they left memory.
+  // Of a wide run: so many elements after each lies its low part. See wide/results.h.
+  std::uint64_t low_offset = 0, low_fingerprint = 0;
 
   // For a job with environments (environments.h), whose result file holds more than the value.
   std::uint64_t first_element = 0;

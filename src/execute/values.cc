@@ -64,7 +64,7 @@ std::span<std::byte> Values::workspace() const {
 }
 
 void Values::start_again(ElementType element) {
-  HARROW_CHECK(in_double(element) == program_.element);
+  HARROW_CHECK(element == program_.element || in_double(element) == program_.element);
   shares_.clear();
   element_ = element;
 }

@@ -50,6 +50,9 @@ class NetworkBuilder {
     } else if (section_ == "sample_index") {
       sample_label_ = label_of(token);
       if (!sample_label_) throw Refused("`sample_index` must be an index label");
+    } else if (section_ == "doubles_only") {
+      if (!token.is_boolean()) throw Refused("`doubles_only` must be true or false");
+      network_.doubles_only = token;
     }
     return event == object_start || event == array_start;
   }

@@ -24,7 +24,7 @@ struct Network {
   Indices output;                    // Distinct, and each on some tensor.
   std::vector<std::uint64_t> sizes;  // By index; at least 1.
   std::vector<std::string> labels;   // By index: what the user called it.
-  // Real or complex doubles. It is real if no value has an imaginary part, whatever its type was.
+  // Doubles, until it is planned in wide numbers. It is real if no value has an imaginary part.
   ElementType element = ElementType::kComplex128;
   // The tensors that came in Fortran order, whose axes are listed here last to first.
   std::vector<std::uint32_t> reversed;
@@ -32,6 +32,8 @@ struct Network {
   Indices joint;
   // Its values are samples (samples.h). It is not summed over, though the output may lack it.
   std::optional<IndexId> sample_index;
+  // Its writer wants no wide arithmetic, as when its entries were rounded from other numbers.
+  bool doubles_only = false;
 
   static constexpr std::size_t kFirstFields = 6;
 };
@@ -42,9 +44,9 @@ double count_elements(const Network& network, const Indices& axes);
 // Leaves are numbered from 0, and each step's result takes the next number.
 using SsaPath = std::vector<std::pair<std::uint32_t, std::uint32_t>>;
 
-// Reads {"inputs", "output", "size_dict"}, and "joint" and "sample_index" if they are there. Labels
-// are strings or integers; other keys are ignored. Throws Refused, naming the tensor or the index
-// at fault.
+// Reads {"inputs", "output", "size_dict"}, and "joint", "sample_index" and "doubles_only" if they
+// are there. Labels are strings or integers; other keys are ignored. Throws Refused, naming the
+// tensor or the index at fault.
 Network parse_network(std::string_view json, MemoryBudget budget = MemoryBudget());
 
 }  // namespace harrow

@@ -10,6 +10,8 @@
 
 namespace harrow {
 
+enum class Precision { kDouble, kWide };
+
 // What the user asks for. A result passes if its error is within either of the two limits.
 struct AccuracyGoal {
   // None takes the cheapest way to a bounded or measured error, true always measures it, and
@@ -29,6 +31,8 @@ struct AccuracyGoal {
   // (journal/decisions/quick-checks.md). Turn it on where a processor is suspect. The name is that
   // of the user's option.
   std::optional<bool> probe;
+  // None begins in doubles, and goes on in wide numbers if those lose their digits.
+  std::optional<Precision> precision;
 
   static constexpr std::size_t kFirstFields = 4;
 };
@@ -144,6 +148,10 @@ struct Accuracy {
   Inexactness inexactness = Inexactness::kNone;
   std::optional<Problems> problems;       // If it holds several, and passes as a whole.
   std::optional<SampleVerdicts> samples;  // The other fields are then those of the worst.
+  Precision precision = Precision::kDouble;
+  // The result has low parts too, and the errors are those of both parts: see
+  // execute/wide/results.h.
+  bool has_low_parts = false;
 
   static constexpr std::size_t kFirstFields = 4;
 

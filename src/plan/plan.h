@@ -190,6 +190,10 @@ void retime(Plan& plan, const ClusterProfile& profile);
 // only coarsely.
 void keep_resume_promise(Plan& plan, const ClusterProfile& profile);
 
+inline Precision precision_of(const Plan& plan) {
+  return is_wide(plan.program.element) ? Precision::kWide : Precision::kDouble;
+}
+
 // The type in which one of `plan.checks.runs` is computed. Its sums are doubles in any case.
 ElementType element_of_run(const Plan& plan, std::uint32_t run);
 

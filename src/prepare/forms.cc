@@ -242,6 +242,7 @@ Forms::Job Forms::with_mirror() {
 
 // A leaky one is the last resort, and is always checked.
 Forms::Job Forms::real_form(RealKind kind) {
+  if (submission_.constraints.wide) return std::nullopt;  // It would round the leaves.
   std::optional<RealNetwork> real =
       make_real_if_cheaper(network_, leaf_file_, with_its_symmetry(), planning_, kind);
   if (!real) return std::nullopt;

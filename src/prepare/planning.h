@@ -39,8 +39,8 @@ struct Planning {
 
 struct PreparedJob {
   Plan plan;
-  // If the plan leaves the accuracy in doubt, the submission is prepared again with these. Only a
-  // plan with rounded splits or narrow exchanges has them.
+  // If the plan leaves the accuracy in doubt, the submission is prepared again with these: in
+  // whole doubles after rounded splits or narrow exchanges, and otherwise in wide numbers.
   std::optional<PlanConstraints> if_in_doubt;
 };
 

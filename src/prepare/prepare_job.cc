@@ -9,6 +9,7 @@
 #include "prepare/certified_circuits.h"
 #include "prepare/forms.h"
 #include "prepare/narrowing.h"
+#include "prepare/precision.h"
 #include "prepare/prepare_samples.h"
 #include "prepare/prepare_sweep.h"
 #include "prepare/tunables.h"
@@ -46,8 +47,10 @@ void suit_checks_to_cluster(Plan& plan, const Planning& planning) {
 
 }  // namespace
 
-PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
-                        const Submission& submission, const Planning& planning) {
+PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, const Submission& given,
+                        const Planning& planning) {
+  const bool has_wide_remedy = may_go_wide(network, given, planning);
+  const Submission submission = in_its_precision(network, given, planning);
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (submission.plan.is_sweep()) {
     Plan plan = prepare_sweep(network, leaf_file, submission, planning);
@@ -67,16 +70,19 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file,
 
   const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
   // The sums of a job's first plan stay on the disks while a second one runs.
-  const bool is_exact = submission.constraints.exact;
+  const bool is_second = given.constraints.exact;
   PreparedJob job = plan_best_form(std::move(network), *leaf_file, submission,
                                    remembering_refusals(with_share_of_disks(
-                                       planning, is_exact ? 1 - kRoundedSplitShareOfDisk : 1)));
+                                       planning, is_second ? 1 - kRoundedSplitShareOfDisk : 1)));
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   randomize_checks(job.plan, *leaf_file);
   if (proves_circuits()) certify_if_cheaper(job, *leaf_file, planning);
-  if (!is_exact) narrow_if_faster(job, leaf_file->path, planning);
+  if (!submission.constraints.exact) narrow_if_faster(job, leaf_file->path, planning);
   suit_checks_to_cluster(job.plan, planning);
+  HARROW_CHECK(is_wide(job.plan.program.element) == submission.constraints.wide);
+  require_within(submission.constraints, job.plan);
+  if (has_wide_remedy && !job.if_in_doubt) job.if_in_doubt = wide_after(job.plan);
   return job;
 }
 

@@ -69,6 +69,7 @@ std::optional<SplitNetwork> split_if_cheaper(const Network& network, const LeafF
       !is_cheaper(split->network, network, stop)) {
     return std::nullopt;
   }
+  if (is_wide(network.element)) split->network.element = in_wide(split->network.element);
   return split;
 }
 

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "execute/accuracy/wording.h"
 #include "prepare/job_names.h"
 #include "prepare/tunables.h"
 
@@ -77,6 +78,11 @@ struct Option {
   Objective objective() const {
     if (value != "time" && value != "flops") refuse(R"("time" or "flops")");
     return value == "time" ? Objective::kTime : Objective::kFlops;
+  }
+
+  Precision precision() const {
+    if (value != "double" && value != "wide") refuse(R"("double" or "wide")");
+    return value == "wide" ? Precision::kWide : Precision::kDouble;
   }
 
   std::vector<std::string> labels() const {
@@ -177,6 +183,8 @@ void set_option(Submission& submission, const Option& option) {
     submission.accuracy.verify = option.flag();
   } else if (option.name == "probe") {
     submission.accuracy.probe = option.flag();
+  } else if (option.name == "precision") {
+    submission.accuracy.precision = option.precision();
   } else if (option.name == "atol") {
     submission.accuracy.atol = option.number();
   } else if (option.name == "atol_exp2") {
@@ -292,6 +300,8 @@ std::string format_submission(const Submission& submission) {
                {"gang_size", or_null(plan.gang_size)},
                {"symmetry", or_null(plan.symmetry)},
                {"environments", plan.environments}};
+  if (const auto precision = submission.accuracy.precision)
+    options["precision"] = name_of(*precision);
   // Only if there are any, since a node of format 8 refuses the option.
   for (const auto [begin, end, is_quadratic] : plan.readings) {
     json& listed = options["readings"].emplace_back(json::array({begin, end}));

@@ -40,13 +40,16 @@ struct Dither {
     std::uint64_t mixed = seed + (place + 1) * 0x9e3779b97f4a7c15;  // SplitMix64.
     mixed = (mixed ^ (mixed >> 30)) * 0xbf58476d1ce4e5b9;
     mixed = (mixed ^ (mixed >> 27)) * 0x94d049bb133111eb;
-    return {role, small_terms, turned, mixed ^ (mixed >> 31)};
+    Dither other = *this;
+    other.seed = mixed ^ (mixed >> 31);
+    return other;
   }
 
   Role role = Role::kAnswer;
   SmallTerms small_terms = SmallTerms::kKept;
   bool turned = false;  // Every complex number has a random phase: see Checks::turned.
   std::uint64_t seed = 0;
+  std::uint8_t loudness_log2 = 0;  // By which the loud run enlarges the noise of wide sums.
 };
 
 // Like the rounding mode, it belongs to a thread, and Workers hand it on to theirs.

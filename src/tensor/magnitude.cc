@@ -8,13 +8,15 @@
 #include "tensor/noise.h"
 #include "tensor/scaling.h"
 #include "tensor/simd/simd.h"
+#include "tensor/wide/sums.h"
 
 namespace harrow {
 
 static_assert(std::is_trivially_copyable_v<Magnitude> && sizeof(Magnitude) == 48);
 
 Magnitude normalize(ElementType type, std::span<std::byte> values) {
-  const double largest = simd(type).measure(values).largest;
+  const SimdKernels& kernels = simd(as_plain_numbers(type));
+  const double largest = kernels.measure(values).largest;
   if (largest == 0) return {};
   Magnitude magnitude{.exp2 = std::ilogb(largest) - level_log2()};
   if (magnitude.exp2 != 0) {
@@ -24,7 +26,7 @@ Magnitude normalize(ElementType type, std::span<std::byte> values) {
     if (watch.underflowed())
       cover_underflow(type, {&whole, 1}, values.size() / size_of(type), magnitude);
   }
-  set_extent(magnitude, simd(type).measure(values), values.size() / size_of(type));
+  set_extent(magnitude, kernels.measure(values), values.size() / size_of(type));
   return magnitude;
 }
 
@@ -90,14 +92,16 @@ void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t element
   Magnitude total = joined(sum.magnitude, term.magnitude);
   const bool rounds = sum.magnitude.largest != 0 && term.magnitude.largest != 0;
   const Dither dither = thread_dither().at(std::bit_cast<std::uint64_t>(sum.magnitude.largest));
+  const SimdKernels& kernels = simd(as_plain_numbers(type));
   {
     const UnderflowWatch watch(type);
-    simd(type).add({sum.data, elements * size_of(type)}, scale_for(sum.magnitude, total.exp2),
-                   term.data, scale_for(term.magnitude, total.exp2), dither);
+    const auto add = is_wide(type) ? wide::add : kernels.add;
+    add({sum.data, elements * size_of(type)}, scale_for(sum.magnitude, total.exp2), term.data,
+        scale_for(term.magnitude, total.exp2), dither);
     if (watch.underflowed()) cover_underflow(type, {&sum, 1}, elements, total);
   }
-  set_extent_of_sum(total, simd(type).measure({sum.data, elements * size_of(type)}), elements);
-  if (rounds) note_rounding(total, total.rms);
+  set_extent_of_sum(total, kernels.measure({sum.data, elements * size_of(type)}), elements);
+  if (rounds) note_rounding(total, total.rms, type);
   sum.magnitude = total;
   keep_in_range(type, {&sum, 1}, elements);
 }

@@ -6,6 +6,7 @@
 #include "tensor/simd/product.h"
 #include "tensor/simd/simd.h"
 #include "tensor/tunables.h"
+#include "tensor/wide/sums.h"
 
 namespace harrow {
 namespace {
@@ -29,7 +30,8 @@ struct Tally {
 Magnitude expected_product(const ProductShape& shape, const Magnitude& left,
                            const Magnitude& right) {
   const double gain = right.rms * std::sqrt(shape.inner);
-  Magnitude product = after_step(left, right, {.signal = gain, .terms = gain, .average = gain});
+  Magnitude product = after_step(
+      left, right, {.signal = gain, .terms = gain, .average = gain, .element = shape.element});
   product.largest = left.largest * right.largest;
   return product;
 }
@@ -107,19 +109,14 @@ Tally multiply_on_threads(const ProductShape& shape, const MatrixProduct& whole,
   return tally;
 }
 
-}  // namespace
-
-void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,
-                 Workers& workers) {
+// It leaves the sum with the exponent `exp2`.
+Tally add_in_panels(const ProductShape& shape, const Part& left, const Part& right, const Part& sum,
+                    const Magnitude& product, std::int64_t exp2, Workers& workers) {
   const ElementType type = shape.element;
-  const Magnitude left_level = levelled(left.magnitude), right_level = levelled(right.magnitude);
-  const Magnitude product = expected_product(shape, left_level, right_level);
-  Magnitude total = joined(sum.magnitude, product);
-
   // The kernel takes one factor for each. The product's excess goes to its left operand, and the
   // sum's is applied at once.
   const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
-  const Scale sum_scale = scale_for(sum.magnitude, total.exp2);
+  const Scale sum_scale = scale_for(sum.magnitude, exp2);
   if (sum_scale.excess != 1) {
     multiply_by(type, {sum.data, elements * size_of(type)}, {.excess = sum_scale.excess});
   }
@@ -133,17 +130,38 @@ void add_product(const ProductShape& shape, const Part& left, const Part& right,
   Tally tally;
   {
     const UnderflowWatch watch(type);
-    const Scale scale = scale_for(product, total.exp2);
-    whole.left_scale = scale_for(left.magnitude, left_level.exp2).most * scale.excess;
-    whole.right_scale = scale_for(right.magnitude, right_level.exp2).most;
+    const Scale scale = scale_for(product, exp2);
+    whole.left_scale = scale_for(left.magnitude, levelled(left.magnitude).exp2).most * scale.excess;
+    whole.right_scale = scale_for(right.magnitude, levelled(right.magnitude).exp2).most;
     whole.scale = scale.most;
-    whole.sum_scale = scale_for(sum.magnitude, total.exp2).most;
+    whole.sum_scale = scale_for(sum.magnitude, exp2).most;
     tally.underflowed = watch.underflowed();
   }
   tally.include(multiply_on_threads(shape, whole, workers));
+  return tally;
+}
 
+}  // namespace
+
+void add_product(const ProductShape& shape, const Part& left, const Part& right, Part& sum,
+                 Workers& workers) {
+  const ElementType type = shape.element;
+  const Magnitude product =
+      expected_product(shape, levelled(left.magnitude), levelled(right.magnitude));
+  Magnitude total = joined(sum.magnitude, product);
+
+  Tally tally;
+  if (is_wide(type)) {
+    const wide::Product::Tally own =
+        wide::add_product(shape, left, right, sum, total.exp2, workers);
+    tally = {own.output, own.underflowed};
+  } else {
+    tally = add_in_panels(shape, left, right, sum, product, total.exp2, workers);
+  }
+
+  const std::uint64_t elements = shape.batch * shape.rows * shape.columns;
   set_extent_of_sum(total, tally.sum, elements);
-  note_rounding(total, total.rms);
+  note_rounding(total, total.rms, type);
   if (tally.underflowed) cover_underflow(type, {&sum, 1}, elements, total);
   sum.magnitude = total;
   keep_in_range(type, {&sum, 1}, elements);

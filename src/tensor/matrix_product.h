@@ -11,9 +11,12 @@ namespace harrow {
 // Work is counted in complex multiply-adds, and reported in real flops.
 inline constexpr double kFlopsPerMultiplyAdd = 8;
 
+// A wide term has 7 operations, or 8 in a check.
+inline constexpr double kTimeOfWideTerm = 7.5;
+
 // In a large product, against that of complex doubles.
 constexpr double time_per_multiply_add(ElementType type) {
-  return (is_real(type) ? 0.25 : 1) * (is_single(type) ? 0.5 : 1);
+  return (is_real(type) ? 0.25 : 1) * (is_single(type) ? 0.5 : is_wide(type) ? kTimeOfWideTerm : 1);
 }
 
 struct ProductShape {

@@ -26,8 +26,8 @@ double in_quadrature(double first, double second) {
 // The relative noise that the next cancellation amplifies: the roundings so far, times the
 // power 3/4 of what they have been amplified by. Steps that each cancel by c thus never suggest
 // more than c^4, however many there are.
-double exposed_noise(const Magnitude& magnitude) {
-  const double plain = kRounding * std::sqrt(magnitude.roundings + 1);
+double exposed_noise(const Magnitude& magnitude, double rounding) {
+  const double plain = rounding * std::sqrt(magnitude.roundings + 1);
   const double amplified = std::max(plain, magnitude.fresh_noise / magnitude.rms);
   return std::sqrt(amplified * std::sqrt(amplified * plain));
 }
@@ -76,9 +76,10 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
     return result;
   }
   result.rms = input.rms * gains.signal;
-  const double exposed = std::max(exposed_noise(input), exposed_noise(operand));
+  const double rounding = rounding_of(gains.element);
+  const double exposed = std::max(exposed_noise(input, rounding), exposed_noise(operand, rounding));
   const double settled =
-      in_quadrature(in_quadrature(input.noise / input.rms, operand.noise / operand.rms), kRounding);
+      in_quadrature(in_quadrature(input.noise / input.rms, operand.noise / operand.rms), rounding);
   result.fresh_noise = std::min(exposed, 1.0) * input.rms * std::max(gains.terms, gains.signal);
   result.noise = std::max<double>(result.fresh_noise, std::min(settled, 1.0) * result.rms);
   if (gains.terms < kTermsLineUp * gains.signal) {
@@ -89,9 +90,9 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
   return result;
 }
 
-void note_rounding(Magnitude& magnitude, double terms) {
-  magnitude.noise = in_quadrature(magnitude.noise, kRounding * terms);
-  magnitude.fresh_noise = in_quadrature(magnitude.fresh_noise, kRounding * terms);
+void note_rounding(Magnitude& magnitude, double terms, ElementType type) {
+  magnitude.noise = in_quadrature(magnitude.noise, rounding_of(type) * terms);
+  magnitude.fresh_noise = in_quadrature(magnitude.fresh_noise, rounding_of(type) * terms);
 }
 
 void note_underflow(ElementType type, Magnitude& magnitude) {
@@ -106,7 +107,7 @@ void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_
   const double floor = range_of(type).floor * power_of_two(gain_log2);
   for (const Part& part : parts) {
     dither = dither.at(0);
-    simd(type).add_floor({part.data, elements * size_of(type)}, floor, dither);
+    simd(as_plain_numbers(type)).add_floor({part.data, elements * size_of(type)}, floor, dither);
   }
   magnitude.largest += 2 * floor;
   magnitude.rms = std::max(magnitude.rms, floor);

@@ -19,6 +19,10 @@ namespace harrow {
 // The relative error that one step adds to an element whose terms do not cancel: a few roundings.
 inline constexpr double kRounding = 3 * 0x1p-53;
 
+constexpr double rounding_of(ElementType type) {
+  return is_wide(type) ? 0x1p-100 : kRounding;
+}
+
 // Of a levelled magnitude: far beyond hopeless, and its square is far from overflowing.
 inline constexpr double kLargestNoise = 0x1p200;
 
@@ -43,7 +47,7 @@ struct StepGains {
 Magnitude after_step(const Magnitude& input, const Magnitude& operand, const StepGains& gains);
 
 // Adds the rounding of a sum whose terms have the root mean square `terms`.
-void note_rounding(Magnitude& magnitude, double terms);
+void note_rounding(Magnitude& magnitude, double terms, ElementType type = ElementType::kComplex128);
 
 // Notes that elements stored with this magnitude's exponent have lost digits to underflow.
 void note_underflow(ElementType type, Magnitude& magnitude);

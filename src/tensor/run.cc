@@ -8,6 +8,7 @@
 #include "tensor/passes/panel_pass.h"
 #include "tensor/passes/pass_plan.h"
 #include "tensor/passes/tile_pass.h"
+#include "tensor/wide/passes.h"
 
 namespace harrow {
 namespace {
@@ -74,10 +75,12 @@ Run::Compiled::Compiled(const RunShape& shape)
 
 RunCost run_cost(const RunShape& shape, unsigned threads) {
   hang_detection::tick();
+  if (is_wide(shape.element)) return wide::run_cost(shape, threads);
   return RunPlan::of(shape, threads).cost();
 }
 
 double busy_threads(const RunShape& shape, unsigned threads) {
+  if (is_wide(shape.element)) return wide::busy_threads(shape, threads);
   const RunPlan plan = RunPlan::of(shape, threads);
   double work = 0, time = 0;
   for (const PassPlan& pass : plan.passes()) {
@@ -90,6 +93,10 @@ double busy_threads(const RunShape& shape, unsigned threads) {
 Run::Run(const RunShape& shape, unsigned threads, std::vector<Stop>* stops)
     : compiled_(std::make_unique<Compiled>(shape)) {
   check(shape);
+  if (is_wide(shape.element)) {
+    wide::compile(shape, threads, *compiled_);
+    return;
+  }
   const RunPlan plan = RunPlan::of(shape, threads);
   Compiled& run = *compiled_;
   run.second_buffer = plan.second_buffer();
@@ -149,8 +156,8 @@ void Run::execute(std::span<const Part> input, std::span<const Part> operands,
   const Bytes size = size_of(run.element);
   HARROW_CHECK(operands.size() == run.operands &&
                workspace.size() >= run.workspace_elements * size);
-  alignas(Complex) std::byte one[sizeof(Complex)];
-  visit_element(run.element, [&]<class T>(T) { new (one) T(1); });
+  alignas(Complex) std::byte one[size_of(ElementType::kWideComplex)] = {};
+  visit_element(as_plain_numbers(run.element), [&]<class T>(T) { new (one) T(1); });
   const Part ones{one, {.largest = 1, .rms = 1}};
   Row* const scratch = aligned_rows(workspace.data() + run.scratch * size);
   Part buffers[2] = {{workspace.data()}, {workspace.data() + run.second_buffer * size}};

@@ -56,7 +56,7 @@ void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elemen
 }
 
 void multiply_by(ElementType type, std::span<std::byte> elements, Scale<> scale) {
-  visit_element(type, [&]<class T>(T) {
+  visit_element(as_plain_numbers(type), [&]<class T>(T) {
     auto* const numbers = reinterpret_cast<RealOf<T>*>(elements.data());
     hang_detection::in_portions(elements.size() / sizeof(*numbers), [&](auto first, auto count) {
       for (auto& number : std::span(numbers + first, count)) {

@@ -52,6 +52,7 @@ class Circuit:
         self.gates: list[Gate] = []
         self.measurements = Measurements()
         self.has_reset = False  # If so, its gates are right only for the start in |0...0>.
+        self.has_given_matrices = False  # Otherwise Harrow has computed some, and rounded them.
         self._changed: set[int] = set()
 
     def apply(self, name: str, gate: Gate) -> None:

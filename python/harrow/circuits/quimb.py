@@ -83,6 +83,7 @@ def _read(circuit: Any, psi: Any) -> Circuit:
             )
 
     read = Circuit(circuit.N, InitialState(rest.tensors, rest.wires, real_exponent(psi.exponent)))
+    read.has_given_matrices = True
     for gate in reversed(gates):
         read.apply("a gate", gate)
     return read

@@ -90,9 +90,9 @@ class Job:
             return read_samples(summary, content, self._structure, self._counting)
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
-        mantissa = np.frombuffer(content, element_type(summary)).reshape(summary["shape"])
+        numbers = np.frombuffer(content, element_type(summary)).copy()
         labels = self._structure.output if self._structure else None
-        result = checked_result(summary, mantissa.copy(), labels)
+        result = checked_result(summary, numbers, labels)
         return self._counting.proved(result) if self._counting else result
 
     def cancel(self) -> JobStatus:

@@ -13,7 +13,7 @@ from ..client.client import Client
 from ..client.job import Job
 from ..embedded import contract
 from ..errors import Inexact, JobFailed, Refused
-from ..network import Network, as_network
+from ..network import Network, as_network, in_doubles_only
 from ..options import DEFAULT_TOLERANCE, plain_scalar
 from ..parts import as_parts, key_of_part
 from ..progress import CallBar, one_bar
@@ -84,6 +84,7 @@ class Jobs:
             if not isinstance(network, Network):
                 arrays, inputs = zip(*network, strict=True)
                 network = as_network(arrays, inputs, ())
+            network = in_doubles_only(network)  # Its tensors have been through our arithmetic.
             options = self._options | own
             if self._client is None:
                 self._bar.show()

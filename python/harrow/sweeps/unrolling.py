@@ -10,7 +10,7 @@ import numpy as np
 from ..circuits.exact_zeros import Tensor
 from ..embedded import contract
 from ..errors import Refused
-from ..network import Labels, Network, as_network
+from ..network import Labels, Network, as_network, in_doubles_only
 from ..result import Result, of_problems
 
 _MOST_TENSORS = 1_000_000  # A longer list would take minutes to make, and no node could plan it.
@@ -74,7 +74,9 @@ def unrolled(
         readings += [listed.add_reading(end, bonds) for end in ends]
     if last:
         readings.append(listed.add_reading(last, bonds))
-    network = as_network(listed.arrays, listed.inputs, ())
+    network = in_doubles_only(
+        as_network(listed.arrays, listed.inputs, ())
+    )  # Also with one reading.
     return Sweep(network, readings if len(readings) > 1 else None)
 
 

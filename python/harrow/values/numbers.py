@@ -4,7 +4,8 @@ import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, replace
-from typing import Any, TypeVar
+from fractions import Fraction
+from typing import Any, Literal, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from ..errors import Inexact
 from . import rule
 from .doubles import in_range
 from .entries import Entries, Mask, Selection, log2_of, normalised, quiet
+from .low_parts import LowParts, fractions_of
 from .shared import Shared, in_doubles, lost_on, on_one_exponent
 from .text import LARGEST_HIDDEN_PART, array_text
 
@@ -42,6 +44,7 @@ class Numbers:
     _own: Entries | None = None
     _are_problems = False  # Each entry must then keep its digits, however small beside the others.
     _losses: Losses | None = None
+    _low_parts: LowParts | None = None  # Arithmetic drops them.
     _is_from_alarm = False  # It then raises no second one.
 
     def _with(self: _Self, **attributes: Any) -> _Self:
@@ -125,8 +128,12 @@ class Numbers:
 
     @property
     def error_estimate(self) -> float:
-        """Of the largest error, relative to the largest entry."""
-        return self._shared.error_estimate
+        """Of the largest error, relative to the largest entry.
+
+        If the tolerance was below the last digit of a double, it is that of `as_fraction()`.
+        """
+        stated = self._low_parts.error_estimate if self._low_parts else None
+        return self._shared.error_estimate if stated is None else stated
 
     @property
     def _log2_error(self) -> float:
@@ -148,6 +155,22 @@ class Numbers:
                 f"{self!r} is beyond the range of a float; use `mantissa` and `exp2`, or `log()`"
             )
         return value[()]
+
+    def as_fraction(self, part: Literal["real", "imag"] | None = None) -> Any:
+        """Each entry as a `fractions.Fraction`, with all 30 digits if `precision="wide"` was asked.
+
+        A complex result needs the `part`.
+        """
+        if part not in (None, "real", "imag"):
+            raise ValueError(f'`part` must be "real" or "imag", not {part!r:.60}')
+        self._released(with_zeros=True)
+        if part is None:
+            self._require_real()
+        take: Callable[[Any], Any] = np.imag if part == "imag" else np.real
+        if wide := self._low_parts:
+            return fractions_of(take(wide.high), take(wide.low), wide.exp2)
+        own = self._entries()
+        return fractions_of(take(own.mantissa), 0, own.exp2)
 
     def log(self) -> Any:
         """The complex natural logarithm of each entry, however large or small."""
@@ -235,14 +258,30 @@ class Numbers:
     def _has_last_unit(self) -> bool:
         return self._log2_error < -1
 
-    def _with_last_unit(self) -> float:
-        if abs(number := float(self)) >= 2**53 or not self._has_last_unit():
-            raise OverflowError(f"doubles do not give {self!r} to the last unit; use float() first")
+    def _with_all_digits(self) -> tuple[float | Fraction, float]:
+        """As a float or a fraction, with log2 of its error."""
+        number = float(self)
+        if self._low_parts:
+            return np.asarray(self.as_fraction()).item(), self._low_parts.log2_error
+        return number, self._log2_error
+
+    def _with_last_unit(self) -> Any:
+        number, log2_error = self._with_all_digits()
+        if self._low_parts and log2_error >= -1:
+            raise OverflowError(
+                f"wide numbers do not give {self!r} to the last unit; use float() first"
+            )
+        if not self._low_parts and (abs(number) >= 2**53 or log2_error >= -1):
+            raise OverflowError(
+                f"doubles do not give {self!r} to the last unit; use float() first, or contract "
+                'it with precision="wide"'
+            )
         return number
 
-    def _whole_if_it_may_be(self) -> float:
-        nearest = round(number := float(self))
-        return nearest if abs(number - nearest) <= 2 ** min(self._log2_error, 0) else number
+    def _whole_if_it_may_be(self) -> float | Fraction:
+        number, log2_error = self._with_all_digits()
+        nearest = round(number)
+        return nearest if abs(number - nearest) <= 2 ** min(log2_error, 0) else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.value, dtype=dtype)

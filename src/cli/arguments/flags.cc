@@ -39,6 +39,10 @@ void add_output(CLI::App& flags, ResultOutput& output) {
       .add_option("--out-mantissa", output.mantissa_file,
                   "Save the value divided by 2^exp2 in this .npy file")
       ->excludes("--out");
+  flags
+      .add_option("--out-low-parts", output.low_parts_file,
+                  "With --precision wide, save the mantissa's further digits in this .npy file")
+      ->needs("--out-mantissa");
   flags.add_option("--out-environments,--out-samples,--out-readings", output.environments_file,
                    "Save all environments, samples' records or readings in this file");
 }
@@ -119,6 +123,14 @@ void add_verify(CLI::App& flags, AccuracyGoal& goal) {
           "--no-probe", [&goal] { goal.probe = false; },
           "Do not audit an answer that a second run checks")
       ->excludes("--probe");
+  const auto set_precision = [&goal](const std::string& name) {
+    goal.precision = name == "wide" ? Precision::kWide : Precision::kDouble;
+  };
+  flags
+      .add_option_function<std::string>(
+          "--precision", set_precision,
+          "Stay in this arithmetic; by default a job goes wide if doubles lose their digits")
+      ->check(CLI::IsMember({"double", "wide"}));
   flags.add_flag_callback(
       "--verify", [&goal] { goal.verify = true; }, "Always measure the error by a second run");
   flags

@@ -19,6 +19,7 @@
 #include "execute/environments.h"
 #include "execute/given_environments.h"
 #include "execute/readings.h"
+#include "execute/wide/results.h"
 
 namespace harrow {
 namespace {
@@ -57,7 +58,7 @@ std::complex<long double> inverse_of_leaf_phases(const Plan& plan, std::uint32_t
 }
 
 bool can_turn(const Plan& plan) {
-  return !is_real(plan.program.element) && plan.program.environments.empty() &&
+  return plan.program.element == ElementType::kComplex128 && plan.program.environments.empty() &&
          plan.prediction.flops >= kLeastFlopsToTurn;
 }
 
@@ -99,6 +100,10 @@ struct LaterRun {
 std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first,
                                     const Path& first_file, const std::vector<LaterRun>& later,
                                     const DistanceObserver& observe) {
+  if (is_wide(plan.program.element)) {
+    const auto& [run, file, summary] = later.front();  // It has no shifted pairs.
+    return wide::distances(plan, first, first_file, run, summary, file, observe);
+  }
   std::vector<std::vector<WideFactor>> inverses;
   for (const LaterRun& one : later) inverses.push_back(inverses_by_output(plan, one.run, first));
   std::vector<double> distances(first.outputs());
@@ -216,10 +221,15 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
                         {add_later(run - 1, twin_file), add_later(run, scratch_file)}, observe);
     count_as(Rounding::kPerturbed, found);
   }
+  wide::finish_result(plan, answer, result_file);
   Conclusion conclusion = judge_outputs(plan.checks, evidence, std::move(answer), result_file);
   const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
   if (problems && whole && whole->inexactness == Inexactness::kNone) {
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
+  }
+  if (auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict)) {
+    accuracy->precision = precision_of(plan);
+    accuracy->has_low_parts = wide::gives_low_parts(plan);
   }
   if (auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
     const auto doubted = std::ranges::find_if(evidence, [&](const Evidence& own) {
@@ -272,9 +282,11 @@ Checks choose_checks(const Plan& plan, const std::optional<LeafFile>& leaf_file,
 
   // The leaves of a norm's real form were rounded, so its error is measured whatever their signs.
   // A quadratic reading drops what is negligible beside its scale, however a run rounds.
-  const bool monotonic =
-      leaf_file && std::ranges::none_of(plan.program.readings, &Reading::is_quadratic) &&
-      plan.complex_result == ComplexResult::kNone && all_non_negative(*leaf_file);
+  // Nor is a wide sum monotonic.
+  const bool monotonic = leaf_file && !is_wide(plan.program.element) &&
+                         std::ranges::none_of(plan.program.readings, &Reading::is_quadratic) &&
+                         plan.complex_result == ComplexResult::kNone &&
+                         all_non_negative(*leaf_file);
   Checks checks = assure(goal, monotonic ? rounding_bound(plan) : INFINITY);
   // The bound assumes a sound processor, so a large job needs a second run. Audits alone would miss
   // a fault in a small entry that later steps enlarge.

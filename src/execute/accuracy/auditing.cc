@@ -16,11 +16,12 @@ void fail_memory() {
 }
 
 bool is_auditable(const Program& program) {
-  return program.environments.empty() && program.sector_phases.empty();
+  return program.environments.empty() && program.sector_phases.empty() && !is_wide(program.element);
 }
 
 bool audits_further_runs(const Plan& plan) {
   return (plan.checks.audited || plan.prediction.flops >= kLeastFlopsToFindFaults) &&
+         !is_wide(plan.program.element) &&
          std::ranges::count(plan.checks.runs, Rounding::kPerturbed) >= 3;
 }
 

@@ -144,6 +144,8 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
                                           ? power(kLog2LeastDouble - unit)
                                           : 0,
                         .amplified = running.amplified};
+    if (of_whole.largest > 0)
+      evidence.running.unmeasured += running.unmeasured / of_whole.largest * evidence.largest;
     fill(evidence.distances, own.log2_samples - unit);
     if (evidence.loud) evidence.loud = power(own.log2_loud - unit);
     if (evidence.enclosure) evidence.enclosure = power(own.log2_enclosure - unit);

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cfenv>
+#include <cmath>
 
+#include "execute/accuracy/perturbation.h"
 #include "plan/checks.h"
 #include "tensor/dither.h"
 
@@ -24,10 +26,12 @@ inline SmallTerms small_terms_of(const Checks& checks, Rounding rounding) {
 class RoundingMode {
  public:
   RoundingMode(const Checks& checks, std::uint32_t run)
-      : RoundingMode(checks.runs.at(run), checks.seed_of(run), checks) {}
-  explicit RoundingMode(Rounding rounding, std::uint64_t seed = 0, const Checks& checks = {})
+      : RoundingMode(checks.runs.at(run), checks.seed_of(run), checks, loudness(checks, run)) {}
+  explicit RoundingMode(Rounding rounding, std::uint64_t seed = 0, const Checks& checks = {},
+                        double loudness = 1)
       : dither_(Dither{role_of(rounding), small_terms_of(checks, rounding),
-                       checks.turned && is_perturbed(rounding)}
+                       checks.turned && is_perturbed(rounding), 0,
+                       static_cast<std::uint8_t>(std::ilogb(loudness))}
                     .at(seed)) {
     std::fesetround(rounding == Rounding::kUpward     ? FE_UPWARD
                     : rounding == Rounding::kDownward ? FE_DOWNWARD

@@ -19,6 +19,10 @@ std::string_view name_of(Assurance assurance) {
   return assurance == Assurance::kBounded ? "bounded" : "measured";
 }
 
+std::string_view name_of(Precision precision) {
+  return precision == Precision::kWide ? "wide" : "double";
+}
+
 std::string_view name_of(Inexactness inexactness) {
   return inexactness == Inexactness::kUnderflow ? "underflow" : "cancellation";
 }

@@ -11,6 +11,7 @@ namespace harrow {
 // "unchecked", "measured", "certified" or "bounded"; and "cancellation" or "underflow".
 std::string_view name_of(Assurance assurance);
 std::string_view name_of(Inexactness inexactness);
+std::string_view name_of(Precision precision);  // "double" or "wide".
 
 // For an inexact result: how large its error may be, why, and what to do.
 std::string explain_inexact(const Accuracy& accuracy);

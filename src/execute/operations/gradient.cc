@@ -370,8 +370,10 @@ void execute_ones(Context& context, const Ones& ones) {
   Part& part = values.replicated(ones.result);
   const std::uint64_t elements = volume(context.program.values[ones.result].modes);
   hang_detection::in_portions(elements, [&](std::uint64_t first, std::uint64_t count) {
-    visit_element(values.element(),
-                  [&]<class T>(T) { std::fill_n(part.as<T>() + first, count, T(1)); });
+    std::fill_n(part.data + values.bytes(first), values.bytes(count), std::byte());
+    visit_element(as_plain_numbers(values.element()), [&]<class T>(T) {
+      for (std::uint64_t i = first; i < first + count; ++i) new (part.data + values.bytes(i)) T(1);
+    });
   });
   part.magnitude = normalize(values.element(), {part.data, values.bytes(elements)});
 }

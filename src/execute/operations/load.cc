@@ -12,6 +12,7 @@
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/transpose.h"
 #include "execute/tunables.h"
+#include "execute/wide/leaves.h"
 #include "network/norms/wide_numbers.h"
 #include "tensor/noise.h"
 
@@ -51,6 +52,13 @@ class WideSum {
     return exact.rounded_at_random((dither.seed >> 11) * 0x1p-53);
   }
 
+  // What `high`, which scaled_down() gave, has left of it.
+  double rest_after(double high, int shift, const Dither& dither) const {
+    WideSum rest = *this;
+    rest.add(-std::ldexp(static_cast<long double>(high), shift));
+    return rest.scaled_down(shift, dither);
+  }
+
  private:
   boost::container::small_vector<long double, 2> parts_;
 };
@@ -59,15 +67,18 @@ class WideSum {
 struct Target {
   Place start;
   Allocation::Stretches stretches;
-  Bytes element_size;  // Of real or complex doubles.
+  ElementType type;  // Of doubles, or of wide numbers.
 
-  // An element of 8 bytes takes only the real part, which comes first.
-  void store(std::uint64_t element, Complex value) const {
-    HARROW_CHECK(element_size == sizeof value || value.imag() == 0);
+  // A real element takes only the real part, which comes first. Only a wide one takes `low`.
+  void store(std::uint64_t element, Complex value, Complex low = 0) const {
+    HARROW_CHECK(!is_real(type) || value.imag() == 0);
+    const Bytes element_size = size_of(type);
+    const double plain[] = {value.real(), value.imag()};
+    const double wide[] = {value.real(), low.real(), value.imag(), low.imag()};
     Bytes offset = element * element_size;
     auto stretch = stretches.begin();
     for (; offset >= stretch->size(); ++stretch) offset -= stretch->size();
-    std::copy_n(reinterpret_cast<const double*>(&value), element_size / sizeof(double),
+    std::copy_n(is_wide(type) ? wide : plain, element_size / sizeof(double),
                 reinterpret_cast<double*>(&(*stretch)[offset]));
   }
 };
@@ -133,7 +144,12 @@ class LeafScan {
       const Complex sum(sums[i].first.scaled_down(shift, dither.at(0)),
                         sums[i].second.scaled_down(shift, dither.at(1)));
       if (!std::isfinite(sum.real()) || !std::isfinite(sum.imag())) return false;
-      target.store(offset + row_[i].target, sum);
+      Complex low;
+      if (is_wide(target.type)) {
+        low = {sums[i].first.rest_after(sum.real(), shift, dither.at(2)),
+               sums[i].second.rest_after(sum.imag(), shift, dither.at(3))};
+      }
+      target.store(offset + row_[i].target, sum, low);
     }
     return true;
   }
@@ -180,12 +196,12 @@ class LeafScan {
 std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMap& map,
                                  const Place& slice_start) {
   const Value& value = context.program.values[result];
-  const Bytes element_size = size_of(context.program.element);
-  const Bytes size = volume(value.modes) * element_size;
+  const ElementType type = context.program.element;
+  const Bytes size = volume(value.modes) * size_of(type);
   Values& values = context.values;
   std::vector<Target> targets;
   if (!value.blocked()) {
-    targets.push_back({slice_start, {{values.replicated(result).data, size}}, element_size});
+    targets.push_back({slice_start, {{values.replicated(result).data, size}}, type});
     return targets;
   }
   Share& share = values.start_share(result);
@@ -193,20 +209,20 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
   for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
     Allocation& allocation = share.block(block).front().elements;
     allocation = values.pool().allocate(size);
-    targets.push_back({slice_start + block_start(block), allocation.stretches(), element_size});
+    targets.push_back({slice_start + block_start(block), allocation.stretches(), type});
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
   return targets;
 }
 
 // Copies straight from the caller's memory, on all threads. Returns false if the leaf has padding,
-// or a block is not in one stretch.
+// or a block is not in one stretch or is wide.
 bool copy_lent(Context& context, const double* numbers, std::uint32_t parts, const ArrayMap& map,
                const Modes& layout, const std::vector<Target>& targets) {
   const auto is_plain = [](const Target& target) {
     return target.start.padded_values.empty() && target.stretches.size() == 1;
   };
-  if (!std::ranges::all_of(targets, is_plain)) return false;
+  if (is_wide(context.program.element) || !std::ranges::all_of(targets, is_plain)) return false;
   Transposition copy{.from_parts = parts, .to_parts = is_real(context.program.element) ? 1u : 2u};
   const std::vector<std::uint64_t> strides = strides_in(layout, layout);
   for (std::size_t i = 0; i < layout.size(); ++i) {
@@ -315,7 +331,8 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     if (underflowed) cover_underflow(context_.program.element, {&part, 1}, elements, unscaled);
     set_magnitude(part, elements, run,
                   {load.leaf, slice_start.offset, block, load.scaled, context_.plan.checks.turned});
-    if (!summed.empty()) note_rounding(part.magnitude, part.magnitude.rms);
+    if (!summed.empty())
+      note_rounding(part.magnitude, part.magnitude.rms, context_.program.element);
     part.magnitude.lost_log2 =
         std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
     part.magnitude.exp2 += shift;
@@ -341,7 +358,7 @@ void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
   if (!is_perturbed(context_.plan.checks.runs[run])) return;
-  perturb_leaf(bytes, context_.plan.checks, run, place);
+  (is_wide(type) ? wide::perturb : perturb_leaf)(bytes, context_.plan.checks, run, place);
   const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
   part.magnitude.exp2 += unperturbed.exp2;
   part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);

@@ -23,7 +23,8 @@ std::size_t count_outputs(const Plan& plan) {
 
 Bytes output_bytes(const Plan& plan, std::size_t output) {
   const double elements = count_elements(plan.network, axes_of_output(plan, output));
-  return sizeof(OutputHead) + static_cast<Bytes>(elements) * size_of(plan.network.element);
+  return sizeof(OutputHead) +
+         static_cast<Bytes>(elements) * size_of(in_double(plan.network.element));
 }
 
 std::vector<std::uint64_t> table_of(const Plan& plan) {
@@ -44,6 +45,7 @@ class Tally {
   explicit Tally(const Plan& plan) {
     const Samples& samples = plan.sampling->samples;
     worst_.assurance = Assurance::kBounded;
+    worst_.precision = precision_of(plan);
     verdicts_ = {.shape = samples.shape, .axes = samples.output_axes};
     Bytes offset = sizeof(RecordHead);
     for (std::size_t output = 0; output < count_outputs(plan); ++output) {
@@ -143,6 +145,7 @@ Checksum RecordFile::write(std::uint64_t sample, const ResultSummary& summary,
   };
   const RecordHead head{.assurance = static_cast<std::uint8_t>(accuracy.assurance),
                         .inexactness = static_cast<std::uint8_t>(accuracy.inexactness),
+                        .precision = static_cast<std::uint8_t>(accuracy.precision),
                         .runs = runs};
   append(&head, sizeof head);
   const File result = File::open(result_file);
@@ -217,7 +220,7 @@ Conclusion RecordFile::finish(Checksum fingerprint) {
   file_.write(count * record_bytes_, std::as_bytes(std::span(table)));
   whole.add(std::as_bytes(std::span(table)));
 
-  ResultSummary summary{.shape = {count}, .element = plan_.network.element};
+  ResultSummary summary{.shape = {count}, .element = in_double(plan_.network.element)};
   for (const IndexId index : plan_.network.output) {
     summary.shape.push_back(plan_.network.sizes[index]);
   }

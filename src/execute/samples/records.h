@@ -11,7 +11,8 @@ namespace harrow {
 struct RecordHead {
   std::uint8_t assurance = 0;
   std::uint8_t inexactness = 0;  // Of its worst output.
-  std::uint16_t unused = 0;
+  std::uint8_t precision = 0;
+  std::uint8_t unused = 0;
   std::uint32_t runs = 0;
 };
 

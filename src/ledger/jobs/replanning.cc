@@ -144,6 +144,7 @@ Transaction refusing_plan(const PlanWanted& wanted, std::string_view reason) {
     return ending_need(wanted, std::move(progress), {});
   }
   record.submission.value().if_in_doubt.reset();
+  if (wanted.need().constraints.wide) record.submission->why_not_wide = reason;
   return ending_need(wanted, wanted.progress,
                      {.puts = {{job_keys::record(record.id), encode(record)}}});
 }
@@ -184,6 +185,8 @@ std::string describe_need(const PlanNeed& need, const JobShape& shape) {
     return "it is being planned again, and will begin anew, since this release does not make the "
            "checks of its plan of format 6 or 7";
   }
+  if (need.constraints.wide)
+    return "it is being planned again, in wide arithmetic, since doubles have lost its digits";
   return fmt::format(
       "it is being planned again, with whole tensors and whole doubles, since {} runs have left "
       "its accuracy in doubt",

@@ -83,6 +83,9 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     if (status.reason.empty()) status.reason = status.progress.unsaved;
     if (status.reason.empty()) status.reason = status.record.disk_warning;
     if (status.reason.empty()) status.reason = status.progress.following.began_again;
+    const std::optional<StoredSubmission>& submission = status.record.submission;
+    if (status.reason.empty() && submission && submission->constraints.wide)
+      status.reason = "it goes on in wide arithmetic, since doubles have lost its digits";
   }
   if (!parts[kClosed]) return;
   status.reason =

@@ -4,6 +4,7 @@
 
 #include "base/counters.h"
 #include "base/scratch_volume.h"
+#include "base/version.h"
 #include "execute/embedded.h"
 #include "execute/samples/records.h"
 #include "execute/sum_file.h"
@@ -41,7 +42,9 @@ Plan plan_briefly(const Network& network, const PlanRequest& request, const Clus
 }
 
 void require_instant(const PreparedJob& job) {
-  if (job.if_in_doubt) throw Refused("it may need a second plan");
+  if (may_well_begin_again(job.if_in_doubt)) throw Refused("it may need a second plan");
+  if (precision_of(job.plan) == Precision::kWide && active_format() < kFormatOfWideNumbers)
+    throw Refused("an older node could not serve its result");
   if (result_file_size(job.plan) > schedule::kInlineBytes) {
     throw Refused("its result is too large for the ledger");
   }
@@ -118,6 +121,8 @@ std::optional<NewJob> contract_instantly(const NodeConfig& config, const NodePar
   });
   job.record.planning_time = Clock::now() - began;
   finish(job, prepared.plan, alone, leaves.path);
+  if (prepared.if_in_doubt && may_cure(*prepared.if_in_doubt, job.finish->end.result->accuracy))
+    throw Refused("it needs a second plan");
   return job;
 } catch (const std::exception& error) {
   if (dynamic_cast<const Refused*>(&error) || dynamic_cast<const Unavailable*>(&error)) {

@@ -231,6 +231,20 @@ void check_runs(const Checks& checks, ElementType element, bool is_proved) {
   require(checks.assurance <= Assurance::kBounded, "the assurance is unknown");
 }
 
+void check_wide(const Plan& plan) {
+  const Checks& checks = plan.checks;
+  const auto is_known = [](Rounding run) {
+    return run == Rounding::kPlain || run == Rounding::kPerturbed || run == Rounding::kLoud;
+  };
+  require(std::ranges::all_of(checks.runs, is_known) && !checks.turned && !checks.audited &&
+              !checks.narrow && !plan.log2_proved_error,
+          "wide numbers have no such checks");
+  require(plan.program.sector_phases.empty() && plan.program.readings.empty() &&
+              !plan.program.krylov && plan.complex_result == ComplexResult::kNone &&
+              (!plan.sampling || plan.sampling->lane_bytes == 0),
+          "wide numbers have no such form");
+}
+
 void check_complex_result(const Plan& plan) {
   require(plan.given_network.empty() ==
               (plan.complex_result == ComplexResult::kNone || plan.program.environments.empty()),
@@ -285,8 +299,10 @@ void check_plan(const Plan& plan) {
   check_slices(plan);
   check_sampling(plan);
   check_values(program);
-  require(program.element == plan.network.element && program.element == in_double(program.element),
-          "the elements are not the network's, or not doubles");
+  require(program.element == plan.network.element &&
+              (program.element == in_double(program.element) || is_wide(program.element)),
+          "the elements are not the network's, or neither doubles nor wide");
+  if (is_wide(program.element)) check_wide(plan);
   require(1 <= program.threads && program.threads <= kMostThreads,
           "the number of threads is wrong");
   require(1 <= program.slices_at_once && program.slices_at_once <= kMostThreads / program.threads,

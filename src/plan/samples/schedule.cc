@@ -31,6 +31,7 @@ Way best_way(const Plan& plan, const ClusterProfile& profile) {
   const Seconds set_up = plan.program.operations.size() * kOperationSetUpTime;
   const Way one_by_one{plan.prediction.work * plan.program.threads +
                        runs * (kJudgingTime + set_up)};
+  if (is_wide(plan.network.element)) return one_by_one;
   const Bytes allowance = allowance_of(profile);
   const auto lanes = compile_lanes(plan.network, plan.path, plan.program.environments,
                                    allowance - std::min(allowance, fixed_overhead(1)));

@@ -9,7 +9,7 @@
 namespace harrow::schedule {
 
 Tally::Tally(CoordinatedJob& job, const Claim& claim)
-    : job_(job), may_begin_again_(claim.fallback || claim.if_in_doubt) {
+    : job_(job), may_begin_again_(claim.fallback || may_well_begin_again(claim.if_in_doubt)) {
   const std::uint64_t ranges = job.shape.ranges();
   for (const auto& [begin, end] : claim.done.runs) {
     for (auto run = begin / ranges; run * ranges < end; ++run) {

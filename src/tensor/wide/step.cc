@@ -24,8 +24,11 @@ Coefficient coefficient_at(std::span<const Stored> tensor, Location location) {
 
 std::vector<Stored> read_with(std::span<const Part> parts, std::int64_t exp2) {
   std::vector<Stored> stored = as_stored(parts);
-  for (std::size_t i = 0; i < parts.size(); ++i)
-    stored[i].scale = scale_for(parts[i].magnitude, exp2);
+  for (std::size_t i = 0; i < parts.size(); ++i) {
+    Scale<>& scale = stored[i].scale = scale_for(parts[i].magnitude, exp2);
+    // Multiplying by zero would not raise the underflow flag where the part is read.
+    scale.excess = std::max(scale.excess, std::numeric_limits<double>::min());
+  }
   return stored;
 }
 
@@ -101,7 +104,7 @@ double pack(std::span<const Stored> tensor, std::span<const Location> terms,
 }
 
 double noise_of(const Dither& dither) {
-  return dither.checks() ? kNoise : 0;
+  return dither.checks() ? kNoise * power_of_two(dither.loudness_log2) : 0;
 }
 
 bool cover_any_underflow(std::span<Row> rows, const Dither& dither, std::int64_t boost_log2) {

@@ -259,6 +259,8 @@ def prepared(kind: str) -> tuple[Problem, bytes]:
     structure = {"inputs": problem.inputs, "output": problem.output, "size_dict": problem.size_dict}
     if kind.endswith("-samples"):
         structure["sample_index"] = SAMPLE
+    if kind == "lossy":  # Its reference has lost those digits too, and so cannot judge a wide run.
+        structure["doubles_only"] = True
     scaled = _tensors_to_scale(kind, problem)
     arrays = {f"t{n}": array for n, array in enumerate(problem.arrays) if n not in scaled}
     npz = io.BytesIO()

@@ -1,0 +1,54 @@
+# Wide arithmetic
+
+**The problem.** A job near a Fisher zero, or for a rare outcome, loses 6 to 14 digits in doubles. The check saw that, so its user waited for all its runs and got `Inexact`.
+The check knew that the number was wrong, and had no way to get the right one.
+
+## The number
+
+Timed on one step of 16 real terms, against a plain kernel, before any of this was built:
+
+| | AVX-512 | AVX2 | digits; under a steep diagonal gauge |
+|---|---|---|---|
+| one offset for all sums, 6 operations a term | 4.6 | 4.4 | 30; 19 |
+| **an offset from each sum's own terms, 7 operations** | **5.6** | **6.3** | **30.5; 30.5** |
+| Ozaki's split on dgemm, for large products | 3.8 or 6.9 | | 21 or 27.5 |
+
+Only the second keeps its digits under a gauge, which is where doubles often fail. So there is one kernel, and large products use it too.
+One offset over 2^20 terms lost six digits, so a sum goes in stretches of 64 terms. A matrix without low parts, such as a leaf in the answer's run, takes 6 operations.
+
+## Its place in the engine
+
+| option | |
+|---|---|
+| The two parts as a further index of size 2 | Exchanges and checkpoints need not know. But the search, the slicer and every layout must be kept from that index, and it is not an index: its two values do not multiply as a tensor's do. Not built. |
+| A third instantiation of the tile passes, as for single precision | They assume that a row is one cache line and a sum is one register, in generated code too. Not built. |
+| **A type of element with passes of its own** | The planner, the memory bound, exchanges and checkpoints already took an element's size as a parameter, and needed no change. `Run`, `add_to` and `add_product` each have one branch. |
+
+The wide passes are far simpler than those for doubles: with seven times the arithmetic for twice the bytes, a plain gather and scatter is good enough. There is no pass for tiny steps either.
+Passes do not depend on the threads, and rows have 8 lanes on every processor, so the bits are the same everywhere.
+
+A matrix is packed at 2^452, above any scale at which it can be stored. Packing then never underflows, which spares the second packing that doubles need in a check.
+
+## The check
+
+The first design began each low part with noise of 2^-100 × terms × offset, and changed no leaf. On paper it repeats two of the answer's errors:
+a term below the low part's last place is dropped in both runs, and a small term's rounding depends only on high parts, which are the same in both.
+Over N sums such an error grows as N, and the noise only as its root. So the check has the leaves' random factors too, and adds its noise with *each* term, before the smallest products.
+That is the same noise in all, but it also rounds the low part at random. It costs an eighth operation. `WideRun.ACheckKeepsSmallTermsOnAverage` shows the answer dropping such terms, and the check keeping them.
+
+The factors are undone with 160 bits. Long double, as for doubles, would put an error of 1e-19 between the runs.
+The loud run enlarges the sums' noise as well as the leaves', since the sums' is the larger here.
+
+## What must not go wide
+
+A circuit's computed gate carries its doubt as `doubt * (1 - 1) * 2^53`, which relies on a check moving each 1 by the last bit of a *double*. A wide check would have measured none of it, and passed a wrong number.
+More plainly, `rx(0.3)` is rounded before the engine sees it, and the estimate promises to cover that. Moving such leaves by 2^-52 in a wide check would be sound, but cures almost nothing: what enlarges a step's rounding enlarges a gate's.
+So those networks are marked `doubles_only`. The mark is in the network's JSON and not an option, so it stays with a saved file, and a node of an older release ignores it where it would refuse an option.
+
+The real form of a norm rounds its leaves, so a wide plan does not take it. Splits are taken only if they are exact.
+
+## Batches and samples
+
+A second plan for a whole batch would make one unlucky sum among a million cost twelve runs. For samples in lanes it would cost far more, since wide samples have no lanes.
+So the client keeps the first job in doubles, and sends the failed values of the problems' indices as a second. Taking those index by index, and not problem by problem, keeps the network's structure and never enlarges a tensor.
+The largest problem goes along, so that the second job passes as a whole even if all the others are zeros.

@@ -1,0 +1,70 @@
+#include "prepare/precision.h"
+
+#include "base/error.h"
+#include "base/version.h"
+
+namespace harrow {
+namespace {
+
+// No wide run would meet a tighter one.
+constexpr double kLeastWideTolerance = 1e-30;
+// A wide plan has no real form or sectors, and may need slices. Unasked, it may have so many times
+// the flops of the plan in doubles, or else a minute's worth for one core.
+constexpr double kMostGrowthOfFlops = 30, kHarmlessFlops = 2e11;
+
+// A job without disks is only predicted, or is done at once.
+bool can_run_wide(const Planning& planning) {
+  return active_format() >= kFormatOfWideNumbers || !planning.sum_disks ||
+         planning.profile_for(1).embedded;
+}
+
+}  // namespace
+
+bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning) {
+  const AccuracyGoal& goal = submission.accuracy;
+  return !submission.constraints.wide && !goal.precision && !network.doubles_only &&
+         (goal.tolerance >= kLeastWideTolerance || goal.atol > 0) && can_run_wide(planning);
+}
+
+PlanConstraints wide_after(const Plan& plan) {
+  return {.exact = true,
+          .wide = true,
+          .most_flops = std::max(kMostGrowthOfFlops * plan.prediction.flops, kHarmlessFlops)};
+}
+
+void require_within(const PlanConstraints& constraints, const Plan& plan) {
+  if (constraints.most_flops == 0 || plan.prediction.flops <= constraints.most_flops) return;
+  throw Refused(
+      "its plan there has {:.2g} flops, over {} times as many as in doubles; pass "
+      "precision=\"wide\" to run it anyway",
+      plan.prediction.flops, kMostGrowthOfFlops);
+}
+
+Submission in_its_precision(Network& network, Submission submission, const Planning& planning) {
+  AccuracyGoal& goal = submission.accuracy;
+  if (!submission.constraints.wide && goal.precision != Precision::kWide) {
+    // A plan in doubles keeps no trace of either, so that a node of format 8 can read it.
+    goal.precision.reset();
+    network.doubles_only = false;
+    return submission;
+  }
+  if (network.doubles_only) {
+    throw Refused(
+        "this network runs only in doubles, since some of its entries were rounded to those, such "
+        "as the gates of a circuit in text; leave out `precision`, or give the tensors themselves");
+  }
+  if (!can_run_wide(planning)) {
+    throw Refused(
+        "wide arithmetic needs format 9 on every node; submit this job once the upgrade is done");
+  }
+  if (submission.plan.is_sweep())
+    throw Refused("a job with readings or eigenvalues runs only in doubles; leave out `precision`");
+  // A job that has lost its digits once is not taken on trust.
+  if (submission.constraints.wide && goal.verify == false) goal.verify.reset();
+  network.element = in_wide(network.element);
+  submission.constraints.exact = submission.constraints.wide = true;
+  submission.plan.symmetry = false;
+  return submission;
+}
+
+}  // namespace harrow
