@@ -87,6 +87,33 @@ TEST(Product, ASmallPartBesideALargeOneKeepsItsDigits) {
   }
 }
 
+// A strip is screened for the first panel of columns, and must be remembered for the later ones.
+// Only some rows are nearly real, and only in the second half of their terms. The first is zero.
+TEST(Product, AStripTakesTheSameMultiplicationsInEveryPanelOfColumns) {
+  constexpr std::uint64_t kRows = 24, kInner = 256, kColumns = 500;
+  Random random(1);
+  std::vector<Complex> left = random_values(kRows * kInner, random), sum(kRows * kColumns);
+  const std::vector<Complex> right = random_values(kInner * kColumns, random);
+  for (std::uint64_t i = 6 * kInner; i < 12 * kInner; ++i)
+    left[i] = i % kInner < kInner / 2 ? 0 : Complex(left[i].real(), 1e-9 * left[i].imag());
+  multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), kRows, kInner, kColumns});
+
+  // A few columns alone fit one panel, and must give the same bits.
+  constexpr std::uint64_t kFew = 32;
+  std::vector<Complex> alone(kRows * kColumns);
+  for (std::uint64_t first = 0; first + kFew <= kColumns; first += kFew) {
+    multiply_matrices(kComplex, {.left = left.data(),
+                                 .right = &right[first],
+                                 .sum = &alone[first],
+                                 .rows = kRows,
+                                 .inner = kInner,
+                                 .columns = kFew,
+                                 .row_length = kColumns});
+    for (std::uint64_t i = 6 * kColumns + first; i < 12 * kColumns; i += kColumns)
+      ASSERT_EQ(sum[i], alone[i]) << i;
+  }
+}
+
 TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   const std::vector<Complex> left(4, 0x1p-300), right(4, 0x1p-300);
   std::vector<Complex> sum(4);
