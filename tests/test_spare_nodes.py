@@ -1,4 +1,4 @@
-"""A job has one plan for life, which should leave two nodes to spare."""
+"""A change of plan may cost a job its work, so its first plan should leave two nodes to spare."""
 
 import warnings
 

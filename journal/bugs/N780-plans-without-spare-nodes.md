@@ -41,3 +41,7 @@ A whole new search for the fewer nodes, in place of the same order, does not hel
 
 Jobs that leave no two nodes to spare are laid out once more, and may take up to four times as long. Other plans are unchanged. Each acceptance reads the summary of the nodes once more.
 The warning is in no record, so later statuses do not repeat it.
+
+## Since format 9
+
+Such a job no longer pauses for good: it [follows its cluster](../decisions/following-the-cluster.md). The test that is expected to fail asks for more, a first plan that leaves two nodes to spare.

@@ -44,7 +44,7 @@ On one host, with nodes that were held to a fixed rate, under much other load:
 | case | before | now |
 |---|---|---|
 | A strip that needs 7 of 9 nodes loses three, one by one | paused for good | It computed again 23 s after the last loss, from its checkpoint, of which planning took 0.4 s. Without parts it began again, under a plan with 128 slices. |
-| A strip is accepted on 8 nodes, and 20 more come | 2.1 steps a second | 6.3, as under a fresh plan. It stood still for under 2 s between its checkpoint and its new plan. |
+| A strip is accepted on 8 nodes, and 20 more come | 2.1 steps a second | 6.3 against a fresh plan's 6.3, and in a second run 5.3 against 6.4. It stood still for under 2 s between its checkpoint and its new plan. |
 
 ## When
 
