@@ -26,10 +26,10 @@ from .support import (
     contract,
     eventually,
     for_each_seed,
-    real_strip,
     request,
     run_command,
     solve,
+    strip,
     submit,
 )
 from .test_random_networks import QUICKLY, slicing_options
@@ -286,7 +286,7 @@ def test_a_cluster_goes_on_wide_under_the_same_id_and_serves_plain_doubles(clust
 
 
 def test_a_job_that_does_not_fit_in_wide_numbers_raises_with_that_reason(client):
-    lattice, cancelling = real_strip(10, 18), [np.array([0.1, 0.3]), np.array([0.3, -0.1])]
+    lattice, cancelling = strip(10, 20), [np.array([0.1, 0.3]), np.array([0.3, -0.1])]
     arrays, inputs = [*lattice.arrays, *cancelling], [*lattice.inputs, ("x",), ("x",)]
     problem = replace(lattice, arrays=arrays, inputs=inputs)
     with pytest.raises(harrow.Inexact, match="does not fit in wide arithmetic") as alarm:
