@@ -2,7 +2,6 @@
 
 import os
 import signal
-import warnings
 
 import pytest
 
@@ -56,9 +55,8 @@ def test_a_cylinder_in_parts_is_right_through_a_kill(cylinder):
 
 
 def test_a_job_that_memory_makes_far_dearer_says_so_at_submission_and_in_its_status():
-    with harrow.LocalCluster(5, "40MiB") as cluster, warnings.catch_warnings(record=True) as caught:
-        warnings.simplefilter("always")
-        job = submit(cluster.client(), strip(11, 16), planning_seconds=0.3)
-        assert "such nodes would avoid that" in str(caught[0].message)
+    with harrow.LocalCluster(5, "40MiB") as cluster:
+        with pytest.warns(UserWarning, match=r"times the flops; \d+ such nodes would avoid that"):
+            job = submit(cluster.client(), strip(11, 16), planning_seconds=0.3)
         assert "times the flops" in job.status().plan.warning
-        assert "times the flops" in job.status().reason
+        eventually(lambda: "times the flops" in job.status().reason)

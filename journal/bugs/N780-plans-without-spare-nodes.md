@@ -33,6 +33,8 @@ It is commit 17c854bf, and is not in use: it gives up confirmed checkpoints, and
 
 A whole new search for the fewer nodes, in place of the same order, does not help either. It gave 5.2 s and 2.9 times the flops for the first strip. The last got 239 s without one node, and 329 s without two.
 
+Since [rows run in parts](../decisions/rows-in-parts.md), the 11 x 20 strip fits five nodes at little cost. The expected failure now uses a deep circuit, which would take 8.5 times the flops.
+
 ## Test
 
 `Pooling.AJobDoesWithoutTheOneLargeNodeIfThatCostsLittle`, `Pooling.AJobKeepsAllNodesWithAWarningIfFewerWouldCostFarMore` and `tests/test_spare_nodes.py`, whose second test is expected to fail.

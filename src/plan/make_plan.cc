@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/confinement.h"
 #include "base/error.h"
+#include "plan/backward/tunables.h"
 #include "plan/checkpoint_places.h"
 #include "plan/geometry.h"
 #include "plan/krylov/plan_krylov.h"
@@ -143,6 +144,7 @@ class Planner {
     if (rough.flops < sectors::kLeastDenseFlops && !options_.insists_on_symmetry) return plan();
     std::optional<Plan> sparse = plan_in_sectors(rough);
     if (!sparse) return plan_densely_or_advise(rough.path);
+    warn_if_sectors_are_dear(*sparse, rough.path);
     if (options_.insists_on_symmetry) return std::move(*sparse);
     const Seconds time = sparse->prediction.time;
     const double needed_gain = rough.flops > sectors::kClearGainInFlops * sparse->prediction.flops
@@ -218,6 +220,32 @@ class Planner {
     return found;
   }
 
+  // The same as warn_if_memory_is_dear(), unless the user asked for slices.
+  void warn_if_sectors_are_dear(Plan& plan, const SsaPath& dense_order) const {
+    const Prediction dear = plan.prediction;
+    const double overhead = dear.flops / dear.unsliced_flops;
+    const bool is_asked_for = !required_.empty() || options_.min_slices > 1 || options_.max_width;
+    if (!options_.may_use_parts || !profile_.memory || is_asked_for ||
+        overhead <= parts::kWarnedOverhead)
+      return;
+    const std::string encoded = encode(std::exchange(plan, {}));
+    Shortfall shortfall;
+    if (const auto roomy = sectors_on(sectors::kMostAdvisedGrowth * profile_.nodes, dense_order);
+        roomy && roomy->plan.min_nodes > profile_.nodes)
+      shortfall.nodes = roomy->plan.min_nodes;
+    plan = decode<Plan>(encoded);
+    plan.prediction.memory_warning = describe_overhead(overhead, shortfall, profile_);
+  }
+
+  // For advice on the number of nodes.
+  std::optional<SectorPlan> sectors_on(Rank nodes, const SsaPath& dense_order) const {
+    ClusterProfile larger = profile_;
+    larger.nodes = nodes;
+    larger.cores = static_cast<unsigned>(scoring_.cores());  // Or it would be shaped for speed.
+    return lay_out_in_sectors(network_, dense_order, larger, options_,
+                              Deadline(kHopelessBudget, stop_), kHopelessBudget);
+  }
+
   // A dense refusal counts dense sizes, and so would ask for far too many nodes.
   Plan plan_densely_or_advise(const SsaPath& dense_order) try {
     return plan();
@@ -225,13 +253,8 @@ class Planner {
     if (!profile_.memory || options_.gang_size || stop_.stop_requested() ||
         layout_deadline_.passed())
       throw;
-    const Deadline deadline(kHopelessBudget, stop_);
-    ClusterProfile larger = profile_;
-    larger.cores = static_cast<unsigned>(scoring_.cores());  // Or it would be shaped for speed.
     const auto fewest_of = [&](Rank nodes) {
-      larger.nodes = nodes;
-      const auto plan =
-          lay_out_in_sectors(network_, dense_order, larger, options_, deadline, kHopelessBudget);
+      const auto plan = sectors_on(nodes, dense_order);
       return plan ? plan->plan.min_nodes : 0;
     };
     const Rank nodes = fewest_of(sectors::kMostAdvisedGrowth * profile_.nodes);
@@ -397,8 +420,9 @@ class Planner {
         (!best_ || best_->totals.work < parts::kLeastGain * roomy.totals.work))
       return;
     const layout::ModeTable table(network_, roomy.slicing);
+    const double sweeps = options_.environments.empty() ? 1 : backward::kTypicalGrowth;
     const double overhead =
-        plan.prediction.flops / flops_per_multiply_add(network_.element) /
+        plan.prediction.flops / flops_per_multiply_add(network_.element) / sweeps /
         multiply_adds(layout::ModeTree(network_, roomy.path, table), table.slices());
     if (overhead <= parts::kWarnedOverhead) return;
 

@@ -250,7 +250,8 @@ class Builder {
   void run_in_parts(const Stretch& stretch, const Demand& demand, ValueId result) {
     Stem stem = parts::stem_of_part(tree_, stretch);
     stem.joined = joined_at(stretch.bottom);
-    const Route route = find_route(stem, std::nullopt, demand, limits_, rates_);
+    Route route = find_route(stem, std::nullopt, demand, limits_, rates_);
+    parts::merge_tiny_pieces(route);
     const EarlyOperands early = request_early_operands(stem);
     parts::StretchValues values{.input = add_value({route.start_block_modes}), .result = result};
     expansion_.push_back(Request{stretch.bottom, values.input, Demand::Kind::kBlockModes});

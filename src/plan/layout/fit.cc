@@ -27,10 +27,9 @@ std::string describe(const Shortfall& shortfall, const ClusterProfile& profile) 
 
 std::string describe_overhead(double overhead, const Shortfall& shortfall,
                               const ClusterProfile& profile) {
-  const std::string remedy =
-      shortfall.nodes ? format_count(*shortfall.nodes, "such node") + " would avoid that"
-                      : fmt::format("to avoid that, the nodes would have to hold a tensor of {}",
-                                    format_bytes(shortfall.tensor_bytes));
+  const std::string remedy = shortfall.nodes
+                                 ? format_count(*shortfall.nodes, "such node") + " would avoid that"
+                                 : "only far more memory would avoid that";
   return fmt::format("to fit {} of {} it is sliced, and so takes {:.0f} times the flops; {}",
                      format_count(profile.nodes, "node"), format_bytes(profile.memory.value()),
                      overhead, remedy);

@@ -67,11 +67,12 @@ std::vector<Choice> find_choices(const Network& network, std::span<const order::
       found->peak += nodes * found->program_bytes / size_of(network.element);
       if (found->peak > node * nodes) continue;
       const double seconds = order.score.seconds * found->growth;
-      choices.push_back({&order, std::move(*found), seconds});
+      const bool is_tight = found->peak > ample;
+      choices.push_back({&order, std::move(*found), seconds, is_tight});
     }
   }
   std::ranges::sort(choices, {}, [&](const Choice& choice) {
-    return choice.seconds * (choice.stretches.peak > ample ? kTightPenalty : 1);
+    return choice.seconds * (choice.is_tight ? kTightPenalty : 1);
   });
   return choices;
 }
@@ -83,7 +84,8 @@ const Choice* Trials::next() {
   return &in_hand_;
 }
 
-// A near miss shows what any order needs beside its tensors. A far one may be the order's own.
+// A tight choice that nearly fits shows what any order needs beside its tensors. Other misses may
+// be the order's own fault.
 void Trials::note(const LayoutOutcome& outcome) {
   ++layouts_;
   const Shortfall& shortfall = outcome.shortfall;
@@ -96,7 +98,8 @@ void Trials::note(const LayoutOutcome& outcome) {
     const double miss = shortfall.node_bytes / static_cast<double>(shortfall.allowance);
     if (miss > kNearMiss)
       return is_same_order && choice.stretches.peak * miss > kNearMiss * in_hand_.stretches.peak;
-    return choice.stretches.peak > kLeanerShare * in_hand_.stretches.peak;
+    return (is_same_order || in_hand_.is_tight) &&
+           choice.stretches.peak > kLeanerShare * in_hand_.stretches.peak;
   });
 }
 

@@ -15,7 +15,8 @@ namespace harrow::parts {
 struct Choice {
   const order::Candidate* order = nullptr;
   Stretches stretches;
-  double seconds = 0;  // By the search's estimate.
+  double seconds = 0;     // By the search's estimate.
+  bool is_tight = false;  // Whether it leaves no slack, or no spare nodes.
 };
 
 // Programs for environments, sweeps and samples have no parts.

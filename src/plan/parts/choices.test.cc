@@ -8,6 +8,7 @@
 #include "plan/geometry.h"
 #include "plan/layout/lay_out.h"
 #include "plan/memory_bound.h"
+#include "plan/testing/examples.h"
 #include "plan/testing/networks.h"
 
 namespace harrow {
@@ -63,6 +64,31 @@ TEST(Parts, APlanThatMemoryMakesFarDearerNamesNodesThatAvoidIt) {
   const Plan advised = checked_plan(network, profile);
   EXPECT_EQ(advised.prediction.memory_warning, "");
   EXPECT_LT(10 * advised.prediction.flops, dear.prediction.flops);
+}
+
+TEST(Parts, APlanInSectorsWarnsJustIfItsSlicesAreFarDearer) {
+  const layout::Example lattice = layout::strip_example(10, 11, 4);
+  PlanOptions options{.path = rough_plan(lattice.network, {}, {}).path,
+                      .insists_on_symmetry = true};
+  Symmetry& parity = options.symmetry.emplace();
+  parity.charges.group.orders = {2};
+  parity.charges.bases = {{0, 0, 1, 1}};
+  for (const Indices& axes : lattice.network.inputs) {
+    TensorCharges& tensor = parity.tensors.emplace_back();
+    for (const IndexId index : axes) tensor.axes.emplace_back(index, 0);
+  }
+  int warned = 0;
+  for (Bytes memory = 20 * MiB; memory < 60 * MiB; memory += 4 * MiB) try {
+      const Plan plan = checked_plan(lattice.network, {.memory = memory}, options);
+      if (plan.program.sector_phases.empty()) continue;
+      const Prediction& predicted = plan.prediction;
+      const bool warns = predicted.memory_warning.ends_with("such nodes would avoid that");
+      EXPECT_EQ(warns, predicted.flops > 10 * predicted.unsliced_flops) << memory;
+      warned += warns;
+    } catch (const Refused&) {
+      continue;  // Slices in sectors have a limit.
+    }
+  EXPECT_GT(warned, 0);
 }
 
 TEST(Parts, SlicesThatTheUserAskedForBringNoWarning) {

@@ -5,6 +5,7 @@
 
 #include "base/confinement.h"
 #include "plan/geometry.h"
+#include "plan/layout/tunables.h"
 
 namespace harrow::parts {
 namespace {
@@ -117,6 +118,17 @@ layout::Stem stem_of_part(const layout::ModeTree& tree, const layout::Stretch& s
   }
   std::ranges::reverse(stem.steps);
   return stem;
+}
+
+void merge_tiny_pieces(layout::Route& route) {
+  Value result = route.results.back();
+  const double piece =
+      layout::elements_of({result.modes.begin() + result.piece_modes, result.modes.end()});
+  if (result.piece_modes == 0 || piece >= layout::kSmallPieceElements) return;
+  result.piece_modes = 0;
+  const std::uint32_t end = route.segments.back().end;
+  route.segments.push_back({end, end, result.block_modes});
+  route.results.push_back(std::move(result));
 }
 
 std::vector<Operation> unroll(Program& program, const layout::ModeTree& tree,

@@ -14,6 +14,10 @@ namespace harrow::parts {
 // The steps of one part, which lack the fixed modes.
 layout::Stem stem_of_part(const layout::ModeTree& tree, const layout::Stretch& stretch);
 
+// A part's result is small, and all of them wait. If its pieces are tiny, this adds a last phase
+// that makes each block one piece, lest their records outweigh them.
+void merge_tiny_pieces(layout::Route& route);
+
 struct StretchValues {
   ValueId input = 0;
   std::vector<ValueId> operands;  // By step of the route's stem. Whole, and replicated.
