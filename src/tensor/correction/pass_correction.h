@@ -59,10 +59,6 @@ class ChunkCorrector {
 
   // For each step in turn, whose `operand` was packed with that exponent.
   void add_step(const TileStep& step, const Part& operand, std::int64_t packed_exp2, bool is_three);
-  // Before and after the plain kernel.
-  void choose(std::size_t step, const RowProduct& product) {
-    kernels_.choose(product, steps_[step].sampler, room_);
-  }
   void correct(std::size_t step, std::size_t first_matrix, const RowProduct& product);
 
  private:

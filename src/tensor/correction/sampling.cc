@@ -95,18 +95,13 @@ class Corrector {
         room_(room),
         terms_(product.inner),
         sets_(divide_up(product.column_rows.size(), kColumnsInRow)),
-        most_drawn_(SampleRoom::most_samples(terms_, product.column_rows.size())) {}
+        most_drawn_(SampleRoom::most_samples(terms_, product.column_rows.size())),
+        coins_(product.dither.seed) {}
 
-  HWY_INLINE void choose() {
-    room_.chosen.clear();
-    room_.coins = product_.dither.seed;
+  HWY_INLINE void run() {
     const std::size_t groups = product_.batch_rows.size() * product_.group_rows.size();
     for (std::size_t first = 0; first < groups; first += kGroupsAtOnce)
       sample(first, std::min(kGroupsAtOnce, groups - first));
-  }
-
-  HWY_INLINE void correct() {
-    for (const auto [group, place, factor] : room_.chosen) take(group, place, factor);
     if (drawn_ > 0) correct_drawn();
   }
 
@@ -162,7 +157,7 @@ class Corrector {
     if (!(most * sampler_.gain + sampler_.least_weight < 0.99)) {
       for (std::size_t group = 0; group < groups; ++group) {
         for (std::size_t place = 0; place < kPlaces; place += kNextLane) {
-          if (ends_[group + 1][place] == ends_[group][place]) note(first + group, place, 1);
+          if (ends_[group + 1][place] == ends_[group][place]) take(first + group, place, 1);
         }
       }
     }
@@ -179,21 +174,17 @@ class Corrector {
         const double after = ends_[group + 1][place];
         double draws = 0;
         for (; draw - start + kOrigin < after; draw = ++unit + fraction()) ++draws;
-        note(first + group, place, draws / (after - ends_[group][place]));
+        take(first + group, place, draws / (after - ends_[group][place]));
       }
       start = end;
     }
   }
 
   HWY_INLINE std::uint64_t next_coins() {
-    return mixed(room_.coins += kGolden);
+    return mixed(coins_ += kGolden);
   }
   HWY_INLINE double fraction() {
     return static_cast<double>(static_cast<std::int64_t>(next_coins() >> 23)) * kGrid;
-  }
-
-  HWY_INLINE void note(std::uint32_t group, std::uint32_t place, double factor) {
-    room_.chosen.push_back({group, place, factor});
   }
 
   // The real and the imaginary parts of its terms are two columns of coefficients.
@@ -273,23 +264,19 @@ class Corrector {
   StepSampler& sampler_;
   SampleRoom& room_;
   const std::size_t terms_, sets_, most_drawn_;
+  std::uint64_t coins_;
   std::size_t drawn_ = 0;
   alignas(kRowBytes) double ends_[kGroupsAtOnce + 1][kPlaces];
 };
 
-void choose(const RowProduct& product, StepSampler& sampler, SampleRoom& room) {
+void correct(const RowProduct& product, StepSampler& sampler, SampleRoom& room) {
   const bool is_apart = product.form.parts_apart;
   HARROW_CHECK(product.form.lines * kRowBytes == (is_apart ? 2 * sizeof(V) : kRowBytes));
-  if (is_apart) return Corrector<true>(product, sampler, room).choose();
-  Corrector<false>(product, sampler, room).choose();
+  if (is_apart) return Corrector<true>(product, sampler, room).run();
+  Corrector<false>(product, sampler, room).run();
 }
 
-void correct(const RowProduct& product, StepSampler& sampler, SampleRoom& room) {
-  if (product.form.parts_apart) return Corrector<true>(product, sampler, room).correct();
-  Corrector<false>(product, sampler, room).correct();
-}
-
-constexpr SamplingKernels kKernels{choose, correct, round_at_random};
+constexpr SamplingKernels kKernels{correct, round_at_random};
 
 }  // namespace
 

@@ -33,10 +33,6 @@ struct StepSampler {
 
 // For samples that are done again together.
 struct SampleRoom {
-  struct Chosen {
-    std::uint32_t group = 0, place = 0;
-    double factor = 0;
-  };
   struct Drawn {
     std::byte* output = nullptr;  // Its lane, in its group's place.
     double factor = 0;
@@ -46,8 +42,6 @@ struct SampleRoom {
   void fit(std::size_t terms, std::size_t columns);
   static std::size_t most_samples(std::size_t terms, std::size_t columns);
 
-  std::vector<Chosen> chosen;  // Of the product in hand.
-  std::uint64_t coins = 0;
   std::vector<Drawn> drawn;
   std::vector<wide::Coefficient> coefficients;
   std::vector<double> no_weights;
@@ -57,9 +51,7 @@ struct SampleRoom {
 };
 
 struct SamplingKernels {
-  // Before and after a plain kernel makes the product, of complex doubles. The coins are its
-  // dither's. Its input is still in the L1 cache before, but not after.
-  void (*choose)(const RowProduct& product, StepSampler& sampler, SampleRoom& room);
+  // After a plain kernel has made the product, of complex doubles. The coins are its dither's.
   void (*correct)(const RowProduct& product, StepSampler& sampler, SampleRoom& room);
   // Replaces each high part by one of the two doubles next to high + low, with that sum as its
   // mean. Returns the largest modulus of the nearest ones.

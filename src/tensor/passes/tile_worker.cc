@@ -211,7 +211,6 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
   product.matrix = operand.elements + matrix;
   product.shared = operand.shared ? operand.shared + matrix / 2 : nullptr;
   if (weighing_) weigh(product, operand.weights + terms, tally.before[index]);
-  if (corrector_) corrector_->choose(index, product);
   auto& generated = steps_[index].generated;
   generated ? generated->multiply(product, operand.care) : operand.care.multiply(product);
   if (corrector_) corrector_->correct(index, tables.first_matrices[chunk], product);
