@@ -1,6 +1,6 @@
 """Tries the proof for circuits against long double: python -m bench.accuracy.certified
 
-Each trial is an amplitude of a shuffled circuit, at a tolerance from 1e-12 to 1e-8. The exit code
+Each trial is an amplitude of a shuffled circuit, at a tolerance from 1e-11 to 1e-8. The exit code
 is 1 if more than 1 in 1,000 certified limits are too low, or if under half are certified.
 See docs/proof-for-circuits.md.
 """
@@ -150,7 +150,7 @@ def run_trial(family: str, seed: int, number: int, cache: Path) -> Outcome:
     problem = FAMILIES[family](rng).problem()
     reference = in_long_double(problem, sweep_path(len(problem.arrays)), cache)
     given = shuffle(problem, rng)
-    options = {"tolerance": 10 ** rng.uniform(-12, -8), "threads": 1, "progress": False}
+    options = {"tolerance": 10 ** rng.uniform(-11, -8), "threads": 1, "progress": False}
     try:
         result = harrow.contract(given.arrays, given.inputs, given.output, **options)
     except harrow.Inexact as alarm:

@@ -7,10 +7,10 @@ namespace harrow {
 
 // Whether HARROW_PROVE_CIRCUITS is 1 in this process's environment.
 //
-// A certificate spares a deep circuit its second run (journal/decisions/proof-for-circuits.md has
-// what that gains). It is off because the theorem has not been checked independently, nor the code
-// attacked with 5,000 trials. Turn it on for that work and for timings, and make it the default
-// once both are done.
+// A certificate spares a deep circuit its second run, and 25 to 43% of its time
+// (journal/decisions/proof-for-circuits.md). It is off because the theorem has not been checked
+// independently, nor the code attacked with 5,000 trials. Turn it on for that work and for timings,
+// and make it the default once both are done.
 bool proves_circuits();
 
 // Leaves the job as it is unless the premises hold, and a typical amplitude would pass.
