@@ -1,6 +1,7 @@
 #include "tensor/correction/pass_correction.h"
 
 #include <gtest/gtest.h>
+#include <hwy/highway.h>
 
 #include <random>
 
@@ -92,7 +93,7 @@ class EqualSamples : public testing::TestWithParam<std::tuple<std::uint32_t, std
     return {std::sqrt(errors.mean), std::sqrt(errors.rms)};
   }
 
-  const Mode rows_{0, 1 << 17}, terms_{1, std::get<0>(GetParam())},
+  const Mode rows_{0, 1 << 16}, terms_{1, std::get<0>(GetParam())},
       columns_{2, std::get<1>(GetParam())};
   std::vector<Complex> input_ = std::vector<Complex>(volume({rows_, terms_})),
                        matrix_ = std::vector<Complex>(volume({columns_, terms_}));
@@ -101,16 +102,21 @@ class EqualSamples : public testing::TestWithParam<std::tuple<std::uint32_t, std
   ExactOperand operand_;
 };
 
-TEST_P(EqualSamples, LoseTheirCommonErrorAndStayWithinTheirNoise) {
-  const Errors plain = errors(std::nullopt), heavy = errors(0);
-  const double worst = std::ldexp(operand_.limits.three * norm_, operand_.exact.exp2);
-  EXPECT_LT(plain.mean, worst);
-  EXPECT_LT(heavy.mean, plain.mean / 20);
-  for (const double root_of_weight : {0.9, 0.2, 0.1}) {
-    const Errors sampled = errors(worst / root_of_weight);
-    EXPECT_LT(sampled.mean, plain.mean / 8) << root_of_weight;
-    EXPECT_LT(sampled.rms, worst / root_of_weight);
+TEST_P(EqualSamples, LoseTheirCommonErrorAndStayWithinTheirNoiseOnEachInstructionSet) {
+  for (const std::int64_t target : hwy::SupportedAndGeneratedTargets()) {
+    SCOPED_TRACE(hwy::TargetName(target));
+    hwy::SetSupportedTargetsForTest(target | HWY_STATIC_TARGET);
+    const Errors plain = errors(std::nullopt), heavy = errors(0);
+    const double worst = std::ldexp(operand_.limits.three * norm_, operand_.exact.exp2);
+    EXPECT_LT(plain.mean, worst);
+    EXPECT_LT(heavy.mean, plain.mean / 20);
+    for (const double root_of_weight : {0.9, 0.2, 0.1}) {
+      const Errors sampled = errors(worst / root_of_weight);
+      EXPECT_LT(sampled.mean, plain.mean / 8) << root_of_weight;
+      EXPECT_LT(sampled.rms, worst / root_of_weight);
+    }
   }
+  hwy::SetSupportedTargetsForTest(0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Shapes, EqualSamples,
