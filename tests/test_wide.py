@@ -252,6 +252,20 @@ def test_a_circuit_whose_gates_harrow_has_rounded_stays_in_doubles():
     assert alarm.value.result.precision == "double"
     with pytest.raises(harrow.Refused, match="only in doubles"):
         harrow.amplitude(text, "1", precision="wide")
+    as_an_older_client_sends_it = harrow.amplitude_network(text, "1")
+    as_an_older_client_sends_it.structure.doubles_only = False
+    with pytest.raises(harrow.Inexact):
+        harrow.contract(as_an_older_client_sends_it)
+
+
+def test_a_circuit_of_given_matrices_goes_on_wide():
+    import quimb.tensor as qtn
+
+    circuit = qtn.Circuit(1)
+    circuit.rx(0.3, 0)
+    circuit.rx(-0.299999999999, 0)
+    result = harrow.amplitude(circuit, "1")
+    assert result.precision == "wide" and result.value == pytest.approx(-0.5e-12j, rel=1e-3, abs=0)
 
 
 def test_bad_requests_are_refused():

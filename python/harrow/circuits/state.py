@@ -74,7 +74,9 @@ def _built(circuit: Circuit) -> Any:
         tensors += _tensors_of(gate, wires, fresh)
 
     labels = dict.fromkeys(label for _, own in tensors for label in own)
-    names = {label: f"wire {number}" for number, label in enumerate(labels)}
+    # The engine keeps a network with "wire" labels in doubles: see src/prepare/precision.cc.
+    word = "bond" if circuit.has_given_matrices else "wire"
+    names = {label: f"{word} {number}" for number, label in enumerate(labels)}
     names |= {wire: f"k{qubit}" for qubit, wire in enumerate(wires)}
     state = qtn.TensorNetwork(
         [
