@@ -52,3 +52,40 @@ The real form of a norm rounds its leaves, so a wide plan does not take it. Spli
 A second plan for a whole batch would make one unlucky sum among a million cost twelve runs. For samples in lanes it would cost far more, since wide samples have no lanes.
 So the client keeps the first job in doubles, and sends the failed values of the problems' indices as a second. Taking those index by index, and not problem by problem, keeps the network's structure and never enlarges a tensor.
 The largest problem goes along, so that the second job passes as a whole even if all the others are zeros.
+The first merge took all of the second job's verdicts. A density matrix's zeros, which rounded entries lift to 1e-19, then had a few right digits, were no longer zeros, and made `einsum` raise where it had not.
+So a zero that the second job does not restore keeps its first verdict, and a wide job counts as zeros what doubles could not have told from zero.
+
+## What went wrong on the way
+
+- **Splitting reset the element to doubles,** since the split network took its type from its new leaf file. `precision="wide"` then ran in doubles, and said so. The trials found it, as 4 of 293 alarms that stayed. The plan's type is now asserted.
+- **A wide plan may fit only with thousands of slices,** or without the sectors that made the job feasible. Nobody had asked for that, so an unasked wide plan may have 30 times the flops at most.
+- **A sweep with one reading is an ordinary job,** and would have gone wide with its circuit's rounded gates. Sweeps are marked too.
+- **Older clients mark nothing.** Their circuits are known by labels such as `wire 12`. Their other observables are not known, and can go wide with tensors that the client has rounded.
+- **Long double cannot judge a wide result.** It made right answers look wrong by up to 1e-8. The trials of wide runs use decimals of 70 digits.
+
+## Results
+
+One core of a busy Xeon with AVX-512, the answer and its check, best of three:
+
+| job | doubles | wide | ratio |
+|---|---|---|---|
+| a real lattice, bonds of 4 | 0.13 s | 0.78 s | 6.1 |
+| a complex lattice | 0.10 s | 0.68 s | 6.7 |
+| a circuit of 20 qubits | 0.23 s | 1.33 s | 5.7 |
+| products of matrices of side 512 | 0.33 s | 2.44 s | 7.3 |
+| a ground state with D = 3 | 7.8 s | 43.8 s | 5.7 |
+
+The target was 6. Rows of a lattice alone, in the answer's run, with low parts in every operand:
+
+| bond | 2 | 3 | 4 | 9 | 16 |
+|---|---|---|---|---|---|
+| real, AVX-512 | 3.9 | 4.8 | 5.6 | 7.3 | 5.7 |
+| complex, AVX-512 | 6.3 | 6.3 | 7.4 | 9.8 | 6.5 |
+| real, AVX2 | 7.7 | 6.6 | 6.3 | 7.3 | 5.6 |
+| complex, AVX2 | 9.0 | 8.1 | 8.2 | 9.6 | 7.0 |
+
+A complex term has 28 operations, against 3 in doubles where those take three multiplications. A check takes up to a third longer than the answer. A job of tiny steps takes 1.6 times as long as in doubles.
+Not tried: one offset for a sum's real and imaginary parts, which makes that 25 operations; and skipping an operand's zeros.
+
+`python -m bench.accuracy.wide --trials 4` made 404 hard trials, before the fix for splitting. Of their 293 alarms for cancellation, 289 became right answers within their estimates, and none a wrong one.
+The other 4 were those that splitting had put back into doubles. All 17 alarms for underflow stayed.

@@ -271,7 +271,7 @@ class Numbers:
             raise OverflowError(
                 f"wide numbers do not give {self!r} to the last unit; use float() first"
             )
-        if not self._low_parts and (abs(number) >= 2**53 or log2_error >= -1):
+        if not self._low_parts and (abs(float(number)) >= 2**53 or log2_error >= -1):
             raise OverflowError(
                 f"doubles do not give {self!r} to the last unit; use float() first, or contract "
                 'it with precision="wide"'
@@ -281,7 +281,7 @@ class Numbers:
     def _whole_if_it_may_be(self) -> float | Fraction:
         number, log2_error = self._with_all_digits()
         nearest = round(number)
-        return nearest if abs(number - nearest) <= 2 ** min(log2_error, 0) else number
+        return nearest if abs(float(number - nearest)) <= 2 ** min(log2_error, 0) else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         return np.asarray(self.value, dtype=dtype)
