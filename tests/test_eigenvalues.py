@@ -1,5 +1,6 @@
 """`transfer(...).eigenvalues`: each is right, or raises Inexact."""
 
+import contextlib
 import json
 import math
 import os
@@ -130,6 +131,26 @@ def test_a_small_residual_does_not_pass_a_sensitive_eigenvalue() -> None:
     assert complex(result[0]) == pytest.approx(3, abs=1e-12)
     with pytest.raises(harrow.Inexact, match="very sensitive"):
         result[1]
+
+
+@pytest.mark.parametrize("others", [0, 300])
+def test_a_sensitive_eigenvalue_that_roundings_shrink_is_not_overlooked(others: int) -> None:
+    """A link of 1e-16 closes a chain of 8 states, whose eigenvalues then have the modulus 0.01."""
+    for seed in range(30):
+        rng = np.random.default_rng(seed)
+        beside = [rng.uniform(0.97, 0.999), *rng.uniform(-0.5, 0.5, others)]
+        matrix = np.diag([0] * 8 + beside) * 0.01
+        matrix[:8, :8], matrix[7, 0] = np.eye(8, k=1), 1e-16
+        with pytest.raises(harrow.Inexact):
+            complex(of_matrix(matrix, 1)[0])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/Z12-a-jordan-block-near-the-tolerance.md")
+def test_a_long_jordan_block_is_right_or_raises() -> None:
+    for value in np.random.default_rng(0).uniform(1, 2, 5):
+        with contextlib.suppress(harrow.Inexact):
+            found = complex(of_matrix(value * (np.eye(30) + 4e-10 * np.eye(30, k=1)), 1)[0])
+            assert abs(found / value - 1) <= 1e-10
 
 
 def test_a_search_that_runs_out_of_products_keeps_only_what_it_has_settled() -> None:

@@ -26,6 +26,18 @@ constexpr double kWeightOfImaginary = 0x1p-10;
 // A look at the exclusion takes longer with each root, and so is taken less often.
 constexpr std::size_t kRootsPerPause = 64;
 
+// Each entry of the projection is shaken so many times, by so many last places.
+constexpr std::uint64_t kShakes = 2;
+constexpr double kPlacesOfShake = 256;
+
+std::vector<double> falling_moduli(Matrix matrix) {
+  std::vector<double> moduli;
+  for (const Complex value : Schur(std::move(matrix), /*is_real=*/false).values)
+    moduli.push_back(std::abs(value));
+  std::ranges::sort(moduli, std::greater());
+  return moduli;
+}
+
 // One call of Search::advance().
 class Step {
  public:
@@ -215,6 +227,25 @@ void Search::start(double norm) {
   discarded.clear();
   // A start that has vanished shows nothing.
   level = norm > 0 ? std::log(norm / kLeastOverlap) : INFINITY;
+}
+
+std::vector<double> Search::rises(const Dither& dither) const {
+  std::vector<double> most(values.size());
+  if (settled == 0) return most;
+  const Matrix own = projection.part(0, 0, size, size);
+  const std::vector<double> before = falling_moduli(own);
+  const double places_of_column = kPlacesOfShake * std::sqrt(size);
+  for (std::uint64_t shake = 0; shake < kShakes; ++shake) {
+    Matrix shaken = own;
+    for (std::uint64_t place = 0; Complex & entry : shaken.entries) {
+      const double angle = static_cast<double>(dither.at(shake).at(place++).seed) * 0x1p-54;
+      entry += std::polar(kPlacesOfShake * 0x1p-53 * scale, angle);
+    }
+    const std::vector<double> after = falling_moduli(std::move(shaken));
+    for (std::uint32_t i = 0; i < settled; ++i)
+      most[i] = std::max(most[i], (after.at(i) - before.at(i)) / places_of_column);
+  }
+  return most;
 }
 
 Rotation Search::advance(const Goal& goal, std::span<const Complex> overlaps, double norm) {

@@ -18,6 +18,7 @@
 #include <span>
 
 #include "execute/krylov/schur.h"
+#include "tensor/dither.h"
 
 namespace harrow::krylov {
 
@@ -44,6 +45,11 @@ struct Search {
   // The product of the next vector had these overlaps with the basis and that vector. What remained
   // had this norm, and has been normalised to follow them.
   Rotation advance(const Goal& goal, std::span<const Complex> overlaps, double norm);
+
+  // Once it is finished: for each of `values`, how far a last place of the scale may lift the
+  // modulus that has its rank. That is also how a sensitive eigenvalue shows that roundings have
+  // pulled below the wanted ones, and which all runs would otherwise overlook.
+  std::vector<double> rises(const Dither& dither) const;
 
   std::uint32_t size = 0, locked = 0;  // Vectors, without the next one.
   std::uint32_t products = 0;

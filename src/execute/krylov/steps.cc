@@ -124,11 +124,13 @@ void take(Context& context, const KrylovStep& step) {
 }
 
 // A check moves each eigenvalue by a last place of the row's scale, so that two zeros do not agree.
+// It moves a sensitive one by its `rise`.
 // One that it has not settled is moved by about that whole scale, so that it confirms nothing.
-std::pair<Complex, double> with_noise(const State& state, std::uint32_t place) {
+std::pair<Complex, double> with_noise(const State& state, std::uint32_t place, double rise) {
   const Search& search = state.search;
   const bool is_settled = place < search.settled;
-  const double doubt = is_settled ? 0x1p-52 * search.scale : std::max(search.scale, 0x1p-500);
+  const double doubt =
+      is_settled ? std::max(0x1p-52 * search.scale, rise) : std::max(search.scale, 0x1p-500);
   const double angle = static_cast<double>(thread_dither().at(place).seed) * 0x1p-54;
   const Complex move = thread_dither().checks() ? std::polar(doubt, angle) : Complex();
   return {search.values[place] + move, std::min(std::max(doubt, state.noise), kLargestNoise)};
@@ -165,8 +167,10 @@ bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* su
   const State state = read_state(context, step);
   std::vector<Complex> all;
   double most_noise = 0;
+  const std::vector<double> rises =
+      state.search.rises(thread_dither().at(state.search.values.size()));
   for (std::uint32_t place = 0; place < state.search.values.size(); ++place) {
-    const auto [value, noise] = with_noise(state, place);
+    const auto [value, noise] = with_noise(state, place, rises[place]);
     add_output(*sum, layout.output_starts[place + 1], state, {value}, noise);
     all.push_back(value);
     most_noise = std::max(most_noise, noise);
