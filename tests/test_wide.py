@@ -329,3 +329,15 @@ def test_a_distributed_job_that_loses_twelve_digits_is_right_through_a_kill():
         result = job.result(PATIENCE_SECONDS)
     assert_within_estimate(problem, result)
     assert result.stats.recoveries > 0 and result.stats.bytes_sent > 0
+
+
+def test_a_rounded_power_of_ten_gives_no_digits_beyond_a_double():
+    qtn = pytest.importorskip("quimb.tensor")
+    network = qtn.Tensor(np.array([1.0, 1]), ["i"]) & qtn.Tensor(np.array([1.0, 2]), ["i"])
+    network.exponent = 22
+    assert round(harrow.contract(network, precision="wide")) == 3 * 10**22
+    network.exponent = 23
+    with pytest.raises(OverflowError):
+        round(harrow.contract(network, precision="wide"))
+    with pytest.raises(harrow.Refused, match="exponent"):
+        harrow.contract(network, tolerance=1e-24)

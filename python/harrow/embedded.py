@@ -238,7 +238,7 @@ def _run(
     if summary["environments"]:
         return read_environments(summary, content.tobytes(), network.structure)
     numbers = content.view(element_type(summary))
-    result = checked_result(summary, numbers, network.structure.output)
+    result = checked_result(summary, numbers, network.structure)
     counting = Counting.of(network) if may_be_exact_count(result) else None
     return counting.proved(result) if counting else result
 

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from .errors import Inexact, Refused
 from .network import Network, in_doubles_only
-from .options import DEFAULT_TOLERANCE, plain_scalar
+from .options import DEFAULT_TOLERANCE, LEAST_TOLERANCE_OF_DOUBLES, plain_scalar
 from .parts import key_of_part
 from .problems import CAUSES, reason_of_loss, which_problems
 from .result import Result, Stats, of_problems, weakest_assurance
@@ -24,9 +24,6 @@ from .values.entries import Doubts, Entries, Mask
 
 Job = Callable[[Network, dict[str, Any]], Any]  # Contracts a network, with those options.
 Places = NDArray[np.intp]
-
-# Below it the user wants low parts, which only one job can give. As in src/execute/wide/results.cc.
-_LEAST_TOLERANCE_OF_DOUBLES = 2.0**-50
 
 
 def contract_problems_by(job: Job, network: Network, options: dict[str, Any]) -> Result:
@@ -76,7 +73,7 @@ def _may_go_wide(network: Network, options: dict[str, Any]) -> bool:
     tolerance = plain_scalar(options.get("tolerance"))
     tolerance = DEFAULT_TOLERANCE if tolerance is None else tolerance
     is_in_reach = isinstance(tolerance, int | float) and (
-        tolerance >= _LEAST_TOLERANCE_OF_DOUBLES or (tolerance == 0 and "atol" in options)
+        tolerance >= LEAST_TOLERANCE_OF_DOUBLES or (tolerance == 0 and "atol" in options)
     )
     return is_in_reach and options.get("precision") is None and not network.structure.doubles_only
 

@@ -25,6 +25,7 @@ from .values.operands import has_masked_entries, instances_in
 Labels = Sequence[Hashable]
 
 _LARGEST_POWER_OF_TEN = 300  # That one float is sure to hold.
+_EXACT_POWERS_OF_TEN = range(23)
 _LARGEST_EXACT_INTEGER = 2**53  # Beyond it, doubles skip some.
 _TYPES_READ_BY_ENGINE = (np.float32, np.float64, np.complex64, np.complex128)
 
@@ -37,6 +38,8 @@ class Structure:
 
     #: Keeps its job from wide arithmetic, whose check would not cover the rounding of an entry.
     doubles_only = False
+    #: Whether quimb's power of ten is no double. Digits beyond a double's would then be wrong.
+    has_rounded_factors = False
 
     def __init__(
         self,
@@ -133,12 +136,12 @@ def as_network(
         if inputs is not None or output is not None:
             raise TypeError("a Network has its own `inputs` and `output`")
         return arrays
-    factors, tags, from_quimb = [], [], is_from_quimb(arrays)
+    exponent, tags, from_quimb = 0.0, [], is_from_quimb(arrays)
     if from_quimb:
         if inputs is not None:
             raise TypeError("a quimb network has its own `inputs`; name open indices by `output=`")
         arrays = arrays.as_network()
-        factors = factors_of_power_of_ten(real_exponent(arrays.exponent))
+        exponent = real_exponent(arrays.exponent)
         inputs = [tensor.inds for tensor in arrays.tensors]
         tags = [tensor.tags for tensor in arrays.tensors]
         arrays = [tensor.data for tensor in arrays.tensors]
@@ -169,7 +172,8 @@ def as_network(
     if signed is not inputs:  # An open index that only signs have spread runs over no problems.
         spread = set(Structure(inputs, None, {}).output) - set(Structure(signed, None, {}).output)
         structure.joint = [label for label in structure.output if label in spread]
-    return Network(structure, arrays, factors)
+    structure.has_rounded_factors = exponent not in _EXACT_POWERS_OF_TEN
+    return Network(structure, arrays, factors_of_power_of_ten(exponent))
 
 
 def as_structure(

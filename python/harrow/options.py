@@ -19,6 +19,8 @@ from .symmetry.paths import path_with_signs
 from .values.entries import may_be_zero
 
 DEFAULT_TOLERANCE = 1e-10
+# Below it the user wants low parts, which only one job can give. As in src/execute/wide/results.cc.
+LEAST_TOLERANCE_OF_DOUBLES = 2.0**-50
 
 # The keywords that each function passes on. Tests compare them with what the engine takes.
 _PLANNER_OPTIONS = {
@@ -80,11 +82,22 @@ def check_job_keywords(function: str, options: dict[str, Any]) -> None:
     check_keywords(function, options, known | {"client", "optimize", "progress"})
 
 
+def _needs_low_parts(options: dict[str, Any]) -> bool:
+    tolerance = options.get("tolerance")
+    is_tiny = isinstance(tolerance, float) and 0 < tolerance < LEAST_TOLERANCE_OF_DOUBLES
+    return is_tiny and "atol" not in options and options.get("precision") != "double"
+
+
 def engine_options(
     structure: Structure, optimize: Any, options: dict[str, Any], extra_scalars: int = 0
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
+    if structure.has_rounded_factors and _needs_low_parts(options):
+        raise Refused(
+            "this network's `exponent` is a power of ten that no double holds, so the result has "
+            "only 16 digits; set it to 0, and apply it to `as_fraction()` yourself"
+        )
     if "readings" in options:
         options["readings"] = _as_json("readings", options["readings"])
     for side in {"before", "after"} & options.keys():

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .errors import Inexact
+from .network import Structure
 from .old_pickles import Stored
 from .result import Result, Stats, of_problems
 from .values.entries import Entries, Mask, Selection, log2_of, normalised, quiet
@@ -31,7 +32,7 @@ Problems = OwnExponents = _Log2Errors = Stored  # Earlier pickles name them.
 
 
 def checked_result(
-    summary: dict[str, Any], numbers: NDArray[Any], labels: tuple[Hashable, ...] | None
+    summary: dict[str, Any], numbers: NDArray[Any], structure: Structure | None
 ) -> Result:
     """From the JSON that the API and the command share, and its file. Raises Inexact."""
     size = math.prod(summary["shape"])
@@ -46,7 +47,10 @@ def checked_result(
         if 0 < (own := _figure(of_both["error_estimate"])) < math.inf:  # The mantissa has more.
             log2_error += math.log2(1 + rounding / own)
             shared = Shared(mantissa, shared.exp2, own + rounding, log2_error)
+        if structure and structure.has_rounded_factors:
+            low_parts = None
     entries, losses = None, None
+    labels = structure.output if structure else None
     if found := summary.get("problems"):
         own_axes = tuple(axis for axis in range(mantissa.ndim) if axis not in found["axes"])
         error = _figure(found["error_of_others"]) + rounding

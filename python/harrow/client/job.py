@@ -91,8 +91,7 @@ class Job:
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
         numbers = np.frombuffer(content, element_type(summary)).copy()
-        labels = self._structure.output if self._structure else None
-        result = checked_result(summary, numbers, labels)
+        result = checked_result(summary, numbers, self._structure)
         return self._counting.proved(result) if self._counting else result
 
     def cancel(self) -> JobStatus:
