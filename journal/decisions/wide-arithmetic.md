@@ -89,3 +89,4 @@ Not tried: one offset for a sum's real and imaginary parts, which makes that 25 
 
 `python -m bench.accuracy.wide --trials 4` made 404 hard trials, before the fix for splitting. Of their 293 alarms for cancellation, 289 became right answers within their estimates, and none a wrong one.
 The other 4 were those that splitting had put back into doubles. All 17 alarms for underflow stayed.
+After the fix, all 17 alarms of the split families became right answers, those 4 among them. With `--trials 3 --seed 1` on the other families, so did all 211 alarms for cancellation, and 12 for underflow stayed.
