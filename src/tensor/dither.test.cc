@@ -174,15 +174,17 @@ TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
       for (const bool is_row : {false, true}) {
         const std::uint32_t row = is_row ? place : kRows,
                             column = is_row ? columns : place % columns;
-        double bias = 0;
+        std::vector<double> biases(is_row ? columns : kRows);  // Of all the lopsided sums.
         for (std::uint32_t seed = 0; seed < kChecks; ++seed) {
           const DitherScope check(Dither{Role::kDoubleCheck}.at(seed));
           const auto sums = product({kRows, columns}, type, kTerms, with_lopsided(row, 1),
                                     with_lopsided(column, phase_in(type)));
-          bias += (sums[place * columns + place % columns].real() - 1 - (kTerms - 1) * kSmall) /
-                  kChecks;
+          for (std::size_t i = 0; i < biases.size(); ++i) {
+            const Precise sum = sums[is_row ? row * columns + i : i * columns + column];
+            biases[i] += (sum.real() - 1 - (kTerms - 1) * kSmall) / kChecks;
+          }
         }
-        ASSERT_LT(std::abs(bias) * 0x1p52, 2) << place << is_row;
+        for (const double bias : biases) ASSERT_LT(std::abs(bias) * 0x1p52, 2) << place << is_row;
       }
     }
   });
