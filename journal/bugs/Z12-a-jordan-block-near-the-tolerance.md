@@ -1,4 +1,4 @@
-# Z12. A long Jordan block passes with a few times the tolerance
+# Z12. A long Jordan block passes with an error above the tolerance
 
 **Open.** `test_a_long_jordan_block_is_right_or_raises` is expected to fail.
 
@@ -10,9 +10,11 @@ The row is v (1 + c N), where N shifts n states. Its only eigenvalue is v.
 | 16 | 6e-10 | 1e-10 | 5 of 20 | 2.1e-10 | 9.5e-11 |
 | 30 | 4e-10 | 1e-10 | 17 of 20 | 2.4e-10 | 8e-11 |
 | 200 | 1.5e-10 | 1e-10 | 20 of 20 | 1.4e-10 | 5e-11 |
+| 200 | 5e-10 | 1e-10 | 8 of 10 | 4.7e-10 | 9e-11 |
+| 200 | 1.5e-10 | 1e-11 | 2 of 10 | 1.4e-10 | 9e-12 |
 | 10 | about 1 | 1e-2 | 1 of 2 | 1.5e-2 | 1e-2 |
 
-Blocks of 2 and 4 states never passed wrongly.
+Blocks of 2 and 4 states never passed wrongly. The longer the block, the further the estimate can be below the error.
 
 ## Cause
 
