@@ -60,7 +60,7 @@ So a zero that the second job does not restore keeps its first verdict, and a wi
 - **Splitting reset the element to doubles,** since the split network took its type from its new leaf file. `precision="wide"` then ran in doubles, and said so. The trials found it, as 4 of 293 alarms that stayed. The plan's type is now asserted.
 - **A wide plan may fit only with thousands of slices,** or without the sectors that made the job feasible. Nobody had asked for that, so an unasked wide plan may have 30 times the flops at most.
 - **A sweep with one reading is an ordinary job,** and would have gone wide with its circuit's rounded gates. Sweeps are marked too.
-- **Older clients mark nothing.** Their circuits are known by labels such as `wire 12`. Their other observables are not known, and can go wide with tensors that the client has rounded.
+- **Older clients mark nothing.** Their circuits are known by labels such as `wire 12`. Their other observables show nothing, and at first could go wide with tensors that the client had rounded. Now a node knows those clients by their headers, and keeps their jobs in doubles.
 - **Long double cannot judge a wide result.** It made right answers look wrong by up to 1e-8. The trials of wide runs use decimals of 70 digits.
 
 ## Results

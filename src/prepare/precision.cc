@@ -20,8 +20,8 @@ bool can_run_wide(const Planning& planning) {
          planning.profile_for(1).embedded;
 }
 
-// The clients of format 8 and before do not mark a circuit whose gates they have rounded. Their
-// labels, such as "wire 12", are all that shows it.
+// A network file that was saved by format 8 or before does not mark a circuit whose gates were
+// rounded. Its labels, such as "wire 12", are all that shows it.
 bool may_be_of_rounded_gates(const Network& network) {
   constexpr std::string_view kWord = "wire ";
   return std::ranges::any_of(network.labels, [&](const std::string& label) {
@@ -35,7 +35,7 @@ bool may_be_of_rounded_gates(const Network& network) {
 bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning) {
   const AccuracyGoal& goal = submission.accuracy;
   return !submission.constraints.wide && !goal.precision && !network.doubles_only &&
-         !may_be_of_rounded_gates(network) &&
+         !submission.may_hide_rounding && !may_be_of_rounded_gates(network) &&
          (goal.tolerance >= kLeastWideTolerance || goal.atol > 0) && can_run_wide(planning);
 }
 

@@ -63,6 +63,9 @@ struct Submission {
   bool whole_tensors = false;
   PlanRequest plan;
   PlanConstraints constraints;  // No user gives these.
+  // It comes from a Python client of format 8 or before, which does not say whether it has rounded
+  // the tensors. Wide numbers would take those for exact.
+  bool may_hide_rounding = false;
 };
 
 // These throw Refused, naming the option at fault.

@@ -117,7 +117,8 @@ struct StoredSubmission {
   std::optional<PlanConstraints> if_in_doubt;
   FormerCluster accepted_by;           // With the nodes that were away.
   std::optional<Following> following;  // None if the user has chosen the size of its gang.
-  std::string why_not_wide;  // If it needed a plan in wide numbers, and none could be made.
+  std::string why_not_wide;        // If it needed a plan in wide numbers, and none could be made.
+  bool may_hide_rounding = false;  // See Submission.
 
   bool operator==(const StoredSubmission&) const = default;
 };

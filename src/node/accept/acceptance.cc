@@ -255,7 +255,8 @@ std::optional<PlannedJob> Acceptance::provide_for_doubt(PlannedJob& planned, con
                              .by_administrator = upload.caller.administrator,
                              .if_in_doubt = planned.if_in_doubt,
                              .accepted_by = planned.cluster,
-                             .following = planned.following};
+                             .following = planned.following,
+                             .may_hide_rounding = upload.may_hide_rounding};
     job.storage += upload.options.size() + upload.body->size();
     return std::nullopt;
   }

@@ -26,6 +26,7 @@ struct Envelope {
   schedule::PlanningTurn turn;
   bool may_be_instant = false;
   std::optional<JobId> job;
+  bool may_hide_rounding = false;
 };
 
 Upload upload_in(const HttpRequest& request) {
@@ -50,7 +51,8 @@ Upload upload_in(const HttpRequest& request) {
           .arrived_at = envelope.arrived_at,
           .turn = envelope.turn,
           .may_be_instant = envelope.may_be_instant,
-          .job = envelope.job};
+          .job = envelope.job,
+          .may_hide_rounding = envelope.may_hide_rounding};
 }
 
 }  // namespace
@@ -84,9 +86,16 @@ void PlannerService::stop() {
 }
 
 HttpCall PlannerService::call_for(const Upload& upload) {
-  const Envelope envelope{upload.checksum, upload.caller,         upload.idempotency_key,
-                          upload.call,     upload.sha256,         upload.arrived_at,
-                          upload.turn,     upload.may_be_instant, upload.job};
+  const Envelope envelope{upload.checksum,
+                          upload.caller,
+                          upload.idempotency_key,
+                          upload.call,
+                          upload.sha256,
+                          upload.arrived_at,
+                          upload.turn,
+                          upload.may_be_instant,
+                          upload.job,
+                          upload.may_hide_rounding};
   HttpCall call{
       .to = Address::parse(upload.turn.address),
       .method = "POST",

@@ -31,9 +31,11 @@ TEST(Pooling, NodesOfNearlyOneSizeArePlannedForOnce) {
 }
 
 // As a node plans a job whose order is given.
-JobShape shape_for(const layout::Example& example, const ClusterView& view, PlanRequest request) {
+JobShape shape_for(const layout::Example& example, const ClusterView& view, PlanRequest request,
+                   bool may_use_parts = true) {
   request.path = example.path;
-  const PlanOptions options = plan_options(request, example.network);
+  PlanOptions options = plan_options(request, example.network);
+  options.may_use_parts = may_use_parts;
   const auto make = [&](const ClusterProfile& profile, const PlanOptions& with) {
     return make_plan(example.network, profile, with);
   };
@@ -58,9 +60,16 @@ TEST(Pooling, AJobDoesWithoutTheOneLargeNodeIfThatCostsLittle) {
   EXPECT_EQ(spare_nodes_warning(shape, view.caps), std::nullopt);
 }
 
-TEST(Pooling, AJobKeepsAllNodesWithAWarningIfFewerWouldCostFarMore) {
+TEST(Pooling, AStripLeavesNodesToSpareByRunningInParts) {
   const ClusterView view = view_of(nodes_with({64, 64, 64, 64, 64, 64, 64}), kNominalRates);
   const JobShape shape = shape_for(layout::strip_example(11, 16, 4), view, {});
+  EXPECT_EQ(shape.slices, 1u);
+  EXPECT_EQ(spare_nodes_warning(shape, view.caps), std::nullopt);
+}
+
+TEST(Pooling, AJobKeepsAllNodesWithAWarningIfFewerWouldCostFarMore) {
+  const ClusterView view = view_of(nodes_with({64, 64, 64, 64, 64, 64, 64}), kNominalRates);
+  const JobShape shape = shape_for(layout::strip_example(11, 16, 4), view, {}, false);
   EXPECT_EQ(shape.slices, 1u);
   EXPECT_TRUE(spare_nodes_warning(shape, view.caps));
   EXPECT_FALSE(spare_nodes_warning(shape, std::vector<Bytes>(shape.min_nodes + 2, 64 * MiB)));

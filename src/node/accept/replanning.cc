@@ -67,7 +67,8 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
                       .checksum = stored.checksum,
                       .caller = {wanted.record.owner, stored.by_administrator},
                       .turn = request.turn,
-                      .job = request.job};
+                      .job = request.job,
+                      .may_hide_rounding = stored.may_hide_rounding};
   PlannedJob planned;
   with_submission(upload, parts_.ledger, stop, [&](const Upload& rest, Submission submission) {
     submission.constraints = wanted.constraints();

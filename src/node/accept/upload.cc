@@ -87,6 +87,7 @@ Submission read_submission(const Upload& upload, const std::string& options) {
                     "less urgent jobs a negative one",
                     submission.priority);
   }
+  submission.may_hide_rounding = upload.may_hide_rounding;
   return submission;
 }
 

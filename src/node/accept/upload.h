@@ -27,6 +27,7 @@ struct Upload {
   std::string_view options;  // Their line, once it has been cut from `body`.
   std::optional<JobId>
       job;  // In place of a body: the job whose stored submission is to be planned.
+  bool may_hide_rounding = false;  // See Submission.
 };
 
 // Throws Corrupt if this node's disk has damaged it. `taken` has been cut from the front of its

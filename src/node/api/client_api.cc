@@ -54,6 +54,13 @@ HttpRequest question_in(const HttpRequest& request) {
   return question;
 }
 
+// Those of format 8 and before give every request an id, and leave their library's name as the
+// agent.
+bool is_from_older_python_client(const HttpRequest& request) {
+  return header_or_empty(request, "user-agent").starts_with("python-httpx/") &&
+         !header_or_empty(request, "harrow-request-id").empty();
+}
+
 // And a submission of its call, which must also fit a header on its way to a planner.
 std::string call_in(const HttpRequest& request) {
   const std::string call = header_or_empty(request, "harrow-call");
@@ -296,7 +303,8 @@ void ClientApi::submit(const HttpRequest& request, const Reply& reply) {
       .call = call_in(request),
       .sha256 = header_or_empty(request, "harrow-sha256").substr(0, kMaxNameLength),
       .arrived_at = wall_now(),
-      .may_be_instant = takes_instant_jobs_ && request.upload->size() <= kMostInstantUpload};
+      .may_be_instant = takes_instant_jobs_ && request.upload->size() <= kMostInstantUpload,
+      .may_hide_rounding = is_from_older_python_client(request)};
   submissions_.add(upload, request.abandoned, reply);
 }
 
