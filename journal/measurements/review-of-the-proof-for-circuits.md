@@ -16,7 +16,7 @@ The circuit was an echo on 18 qubits, in OpenQASM: 40 steps of `ry` and `rxx`, a
 | 0.2, 0.2 | 1.5e-13 | **7.4e-14** | 7.4e-12 |
 | 0.3, 0.7 | 1.1e-13 | **7.4e-14** | 3.5e-11 |
 
-Three other echoes stayed within their limits. The first 22 such circuits hid the fault, since the proof was not tried on them: see [what it covers](#what-it-covers).
+Three other echoes stayed within their limits. The first 15 echoes that were written hid the fault, since the proof was not tried on them: see [what it covers](#what-it-covers).
 
 **The cure** is to try no proof if the network is `doubles_only`, or has the labels of an older client's circuit. That must be asked before `in_its_precision`, which clears the mark.
 
