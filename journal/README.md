@@ -23,6 +23,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Fusing diagonal gates](decisions/fusing-diagonals.md) | Each step takes a few qubits through as many gates as their partners allow. |
 | [Fewer passes, and longer turns](decisions/fewer-passes.md) | Phases end where passes do. Within a host, members compute first and exchange afterwards. Larger tiles gained nothing. |
 | [Fewer pieces](decisions/fewer-pieces.md) | Where nodes share cores, a program is shaped for its aligned gang, and two exchanges share the modes that change. |
+| [Rows in parts](decisions/rows-in-parts.md) | A stretch of steps runs once for each value of a few new modes, written out in the program, with two operations that only move. |
 | [Splitting gates](decisions/splitting.md) | Split small tensors of low rank, where that is no more than a rounding and saves flops. |
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Shortcuts](decisions/shortcuts.md) | Every use of a network's structure, with its premise and why it is stable. |
@@ -65,6 +66,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Element types outside the kernels](decisions/element-types.md) | The executor moves bytes. A plan is for real or complex doubles, and any run of it can be in single precision. |
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 | [Sweeps](decisions/sweeps.md) | A tree in which a node has several parents gives every length or time from one running tensor. |
+| [Eigenvalues](decisions/eigenvalues.md) | Each slice is one product of a Krylov search, whose own polynomial shows that nothing larger was missed. |
+| [Moments](decisions/moments.md) | A counter through the sites gives all powers from one network. |
+| [Around the kernels](decisions/around-the-kernels.md) | Lanes and pieces are ordered by the cost of their copies. Dense jobs gain up to 17%, and the rest is near the speed of memory. |
+| [Passes in sectors](decisions/sector-passes.md) | One kernel for a whole step, and legs in an order that suits both neighbouring passes. |
 | [Snapshots on disk](decisions/snapshots-on-disk.md) | A plain file that is lost with its gang; the next gang computes again whatever a checkpoint left out. |
 
 ## Accuracy
@@ -75,7 +80,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
 | [One arithmetic for results](decisions/one-arithmetic.md) | Each entry carries its own error, and one rule judges it where numbers leave. A result keeps its error as a tensor. |
 | [One span for both factors](decisions/one-span.md) | A check takes care only where a column and its rows together span over 2^36. |
-| [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny and the check needs no careful kernel. It is off by default, for one contrived network. |
+| [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny. One contrived network passed it, and lifted sums replaced it. |
+| [Lifted sums](decisions/lifted-sums.md) | Two multiply-adds a term keep every small term, with no floor of noise. |
+| [Wide arithmetic](decisions/wide-arithmetic.md) | Double-doubles as a type of element, their check, and what must not go wide. |
+| [A proof for circuits](decisions/proof-for-circuits.md) | Sampled corrections make each step unbiased, so one run can be certified. It is off by default. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
 | [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
@@ -118,6 +126,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Old jobs](decisions/old-jobs.md) | Unfinished jobs are listed from the queue, and a backup rereads only the jobs that have changed. |
 | [Collecting on records](decisions/collecting-on-records.md) | A file goes only if the ledger says that its job ended, was deleted or was abandoned. That replaced four guards. |
 | [A change of plan](decisions/replanning.md) | The upload is the job. A job that needs another plan waits in the queue of submissions, and one transaction replaces its plan. |
+| [Following the cluster](decisions/following-the-cluster.md) | How one plan reads another's checkpoint, and when a job asks for that. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
@@ -176,10 +185,12 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
-| [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with the quick check and without. |
+| [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with each kind of check. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |
+| [A review of the proof for circuits](measurements/review-of-the-proof-for-circuits.md) | The theorem holds, but two faults lay at its edges. |
+| [Trials of lifted sums, wide runs and eigenvalues](measurements/trials-of-lifted-sums-wide-runs-and-eigenvalues.md) | Tuned networks and real states against exact references. They found Z10 to Z13. |
 | [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
 | [Luck with sweeps](decisions/luck-with-sweeps.md) | A small network whose sweeps differ tenfold draws more, and a huge, thin one stops after its first. |
@@ -217,7 +228,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The soak against known bugs](measurements/the-soak-against-known-bugs.md) | Its new jobs and episodes report five bugs of 92f3e52a, and none on the mended program. |
 | [Tests checked for easing](measurements/tests-checked-for-easing.md) | The eased tests are restored, and every later change to a test has a verdict. |
 | [Faults in format 9](measurements/faults-in-format-9.md) | 125 faults under 919 jobs, and two rolls from format 8: no wrong answer and no loss. |
-| [Trials against the quick check](measurements/trials-against-the-quick-check.md) | Open: mixing can shrink away a sector that the answer dropped. Ordinary work has no new alarm. |
+| [Trials against the quick check](measurements/trials-against-the-quick-check.md) | Mixing could shrink away a sector that the answer dropped. Ordinary work has no new alarm. |
 
 ## Bugs
 
@@ -814,6 +825,10 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z3](bugs/Z3-a-closure-charged-to-a-notice.md) | A node of a closed cluster exited with 3 |
 | [Z4](bugs/Z4-two-failures-in-a-run-of-the-tests.md) | A job waited over a minute for disk, and another never reported a failed try at planning |
 | [Z5](bugs/Z5-queued-behind-a-job-that-is-held-up.md) | A job was `queued` behind one that could not go on |
+| [Z10](bugs/Z10-equal-sums-round-alike.md) | Equal sums of a lifted check rounded alike |
+| [Z11](bugs/Z11-an-overlooked-sensitive-eigenvalue.md) | A search overlooked a sensitive largest eigenvalue |
+| [Z12](bugs/Z12-a-jordan-block-near-the-tolerance.md) | A long Jordan block passed with an error above the tolerance |
+| [Z13](bugs/Z13-wide-digits-of-a-rounded-exponent.md) | Wide digits were given for a rounded power of ten |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |
