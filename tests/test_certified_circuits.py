@@ -81,3 +81,25 @@ def test_a_gang_certifies_a_circuit_in_one_run():
         result = support.solve(client, problem, optimize=None, gang_size=3)
     assert result.stats.bytes_sent > 0
     assert_certified(problem, result)
+
+
+def test_gates_that_harrow_has_rounded_are_not_certified():
+    qubits = range(18)
+    step = [("ry", f"q[{q}]") for q in qubits]
+    step += [("rxx", f"q[{q}],q[{q + 1}]") for odd in (0, 1) for q in qubits[odd:-1:2]]
+    gates = [f"{name}(0.2) {on};" for name, on in step * 40]
+    gates += [f"{name}(-0.2) {on};" for name, on in reversed(step * 40)]
+    text = 'OPENQASM 2.0; include "qelib1.inc"; qreg q[18];' + "\n".join(gates)
+    result = harrow.amplitude(text, "0" * 18, threads=1)
+    assert abs(complex(result.value) - 1) < result.error_estimate
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_the_noise_of_a_failed_proof_raises_no_alarm(seed):
+    zero, rng = certified.ZERO, np.random.default_rng(seed)
+    gates = [(certified.haar_unitary(rng, 4), pair) for pair in certified._bricks(16, 44)]
+    circuit = certified.Circuit([zero] * 16, gates, [zero] * 15)
+    last = contract(circuit.problem(), verify=True).mantissa
+    end = np.array([last[1], -last[0]]) + 4e-4 * last.conj()
+    small = circuit._replace(end=[*circuit.end, end / np.linalg.norm(end)])
+    assert contract(small.problem(), precision="double").error_estimate < 1e-10

@@ -110,3 +110,5 @@ The aim that nine in ten deep circuits need no second run is missed. These were 
 ## Verdict
 
 **Not as it was reviewed. With both cures, it may be the default.** Nothing else is missing for soundness. Where the proof holds it gains 1.5 to 2.0, and where it is not tried it costs nothing that could be measured.
+
+Both cures are in the commit "Certify no rounded gates, and let no failed proof raise an alarm", with tests in `tests/test_certified_circuits.py`.

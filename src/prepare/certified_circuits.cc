@@ -59,6 +59,8 @@ void certify_if_cheaper(PreparedJob& job, const LeafFile& leaf_file, const Plann
   plan.certificate = std::move(certificate);
   plan.checks.audited = true;
   plan.checks.first_runs = 1;
+  // A corrected run is noisier than a plain one, so only a plain plan may raise an alarm.
+  job.if_in_doubt = {.exact = true};
   if (plan.prediction.flops >= planning.least_flops_to_time) retime(plan, profile);
 }
 

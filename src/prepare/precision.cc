@@ -32,10 +32,14 @@ bool may_be_of_rounded_gates(const Network& network) {
 
 }  // namespace
 
+bool may_have_rounded_entries(const Network& network, const Submission& submission) {
+  return network.doubles_only || submission.may_hide_rounding || may_be_of_rounded_gates(network);
+}
+
 bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning) {
   const AccuracyGoal& goal = submission.accuracy;
-  return !submission.constraints.wide && !goal.precision && !network.doubles_only &&
-         !submission.may_hide_rounding && !may_be_of_rounded_gates(network) &&
+  return !submission.constraints.wide && !goal.precision &&
+         !may_have_rounded_entries(network, submission) &&
          (goal.tolerance >= kLeastWideTolerance || goal.atol > 0) && can_run_wide(planning);
 }
 

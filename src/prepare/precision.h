@@ -6,6 +6,9 @@
 
 namespace harrow {
 
+// Whether the caller's exact entries may be others, which were rounded to these.
+bool may_have_rounded_entries(const Network& network, const Submission& submission);
+
 bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning);
 
 // The constraints of the wide plan that may follow this one.
