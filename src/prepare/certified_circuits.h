@@ -8,9 +8,9 @@ namespace harrow {
 // Whether HARROW_PROVE_CIRCUITS is 1 in this process's environment.
 //
 // A certificate spares a deep circuit its second run, and 25 to 43% of its time
-// (journal/decisions/proof-for-circuits.md). It is off because the theorem has not been checked
-// independently, nor the code attacked with 5,000 trials. Turn it on for that work and for timings,
-// and make it the default once both are done.
+// (journal/decisions/proof-for-circuits.md). It is off because a circuit of over 30 qubits would
+// often miss it after paying for it, and because a certified plan cannot follow its cluster. Turn
+// it on for narrower circuits, on a cluster that keeps its size.
 bool proves_circuits();
 
 // Leaves the job as it is unless the premises hold, and a typical amplitude would pass.
