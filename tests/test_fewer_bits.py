@@ -47,4 +47,4 @@ def test_a_job_whose_small_entries_matter_begins_again_in_whole_doubles(client):
     # Not by the bytes, which depend on the size of the gang that a further run happens to get.
     assert result.stats.flops > 1.15 * whole.stats.flops
     assert result.stats.runs > max(whole.stats.runs, 3)  # A plan of 48 bits has only three.
-    assert result.error_estimate <= 1e-10
+    assert result.error_estimate <= 1e-10 and result.precision == "double"

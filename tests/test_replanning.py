@@ -33,7 +33,7 @@ def copies_of_submission(cluster: harrow.LocalCluster, job: harrow.Job) -> list[
 def assert_planned_again(job: harrow.Job) -> None:
     result = job.result(PATIENCE_SECONDS)
     assert_right(in_doubt(), result)
-    assert result.stats.runs >= 3 + 2
+    assert result.stats.runs >= 3 + 2 and result.precision == "double"
 
 
 def hidden_from_planners(

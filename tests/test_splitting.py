@@ -129,7 +129,7 @@ def test_entries_of_very_different_sizes_all_keep_their_digits():
     problem = with_ballast(badly_scaled(Field("complex", np.random.default_rng(0))))
     error, result = error_and_result(problem)
     assert error < min(result.error_estimate, 1e-12)
-    assert result.stats.runs <= 4 and result.stats.flops < 1e9  # The fourth is the loud one.
+    assert result.stats.runs in (3, 4) and result.stats.flops < 1e9  # The fourth is loud.
 
 
 def test_a_tiny_entry_that_decides_the_answer_is_not_dropped():
@@ -146,7 +146,7 @@ def test_the_estimate_covers_what_a_split_has_dropped(family):
         field = Field(["real", "complex"][digits % 2], np.random.default_rng(digits))
         problem = with_ballast(low_rank.FAMILIES[family](field, digits))
         error, result = error_and_result(problem)
-        assert result.stats.runs <= 4 and result.stats.flops < 1e9  # The fourth is the loud one.
+        assert result.stats.runs in (3, 4) and result.stats.flops < 1e9  # The fourth is loud.
         assert error < result.error_estimate
 
     for_each_seed(check, range(4, 12), CORES)
@@ -168,7 +168,7 @@ def test_a_doubt_that_only_splitting_has_raised_is_settled_with_whole_tensors(ru
     problem = needing_whole_tensors(low_rank.doubtful_only_if_split)
     result = run(problem)
     assert_right(problem, result)
-    assert result.stats.runs >= 3 + 2
+    assert result.stats.runs >= 3 + 2 and result.precision == "double"
 
 
 @pytest.mark.usefixtures("in_doubles")
