@@ -113,3 +113,21 @@ def test_on_smaller_nodes_a_dense_job_goes_on_and_a_sliced_one_says_that_it_begi
             assert not re.search(f"{whole.id}: .* will begin anew", logs)
             assert most_resumed_from(logs, whole) > saved / 2
             assert whole.status().steps_total >= first.steps_total
+
+
+def test_a_job_waits_for_its_cluster_if_a_plan_for_what_is_left_is_ruinous() -> None:
+    rates = {"core_flops": 1e10, "network_rate": 1e9, "disk_rate": 1e9}
+    with harrow.LocalCluster(5, "256MiB", cores=5, max_flops=1e7, **rates) as cluster:
+        job = submit(cluster.client(), strip(11, 16), planning_seconds=0.3)
+        first = job.status()
+        cut_power(cluster)
+        nodes = cluster.layout["nodes"]
+        with running([with_flags(node, memory=40 << 20) for node in nodes]):
+            eventually(lambda: re.search(f"{job.id}: planned again|as much work", logs_of(cluster)))
+            assert job.status().steps_total == first.steps_total
+            eventually(lambda: "times as much work" in job.status().reason)
+            assert job.status().state == "paused"
+            cut_power(cluster)
+        with running([node["command"] for node in nodes]):
+            eventually(lambda: job.status().gangs)
+            assert job.status().steps_total == first.steps_total

@@ -13,6 +13,10 @@ namespace {
 
 using schedule::Manifest;
 
+// A fresh plan may be so many times the work of the old one, or else take so long.
+constexpr double kMostGrowthOfWork = 10;
+constexpr Seconds kHarmlessTime{60};
+
 // A run may have several, of which any will do. Returns those that are kept.
 std::set<CheckpointId> keep_checkpoints(GoingOn& going_on, const schedule::Manifests& manifests) {
   std::set<CheckpointId> kept;
@@ -69,6 +73,15 @@ void keep_to_live_nodes(ClusterCensus& census, const PlanNeed& need) {
   if (size_of(census.live).memory < need.cluster.memory)
     throw Unavailable("further nodes have left meanwhile");
   census.known = census.live;
+}
+
+void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed& need) {
+  if (fresh.work <= kMostGrowthOfWork * old.work ||
+      fresh.work <= kHarmlessTime * need.cluster.nodes)
+    return;
+  throw Refused(
+      "the best is {:.0f} times as much work; to run it so, cancel the job and submit it again",
+      fresh.work / old.work);
 }
 
 Plan plan_to_go_on(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,

@@ -21,6 +21,10 @@ void count_as_absent(ClusterCensus& census, const FormerCluster& former);
 // if nodes have gone since, because a refusal would be remembered for the cluster that had them.
 void keep_to_live_nodes(ClusterCensus& census, const PlanNeed& need);
 
+// A job that begins again keeps its new plan when the nodes return. So this throws Refused if that
+// plan is far more work than the one that it waits with.
+void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed& need);
+
 // Another layout of `old`, which takes over its checkpoints as `heirs` then says. Throws Refused if
 // none fits, if a run would lose its work, or if a need for more speed is not met. It changes only
 // the times of `old`.

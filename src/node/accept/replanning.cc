@@ -75,8 +75,10 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
     const auto prepare = [&](const JobPlanner::Adjust& adjust) {
       planned = planner_.prepare(rest, submission, folder, stop, adjust);
     };
-    if (wanted.need().follows_cluster())
-      return prepare([&](ClusterCensus& census) { keep_to_live_nodes(census, wanted.need()); });
+    if (wanted.need().follows_cluster()) {
+      prepare([&](ClusterCensus& census) { keep_to_live_nodes(census, wanted.need()); });
+      return require_bearable(planned.job.record.shape, wanted.record.shape, wanted.need());
+    }
     // A plan that only the cluster which accepted the job would hold waits for such a cluster.
     const FormerCluster& former = stored.accepted_by;
     bool has_shrunk = false, had_larger = false;
