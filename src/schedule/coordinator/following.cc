@@ -23,6 +23,8 @@ void Coordinator::follow_cluster() {
   const Loan& loan = job_.loan;
   const bool grows = !loan.paused && loan.offer.nodes > offer_.nodes;  // More may be on their way.
   if (offer_.nodes == 0 || loan.paused != offer_.while_paused || grows) offer_.since = job_.now;
+  if (offer_.nodes > 0 && loan.offer.nodes > offer_.nodes)
+    offer_.settled_at = job_.now + kPatienceForNewNodes;
   offer_.nodes = loan.offer.nodes;
   offer_.while_paused = loan.paused;
 
@@ -53,8 +55,8 @@ void Coordinator::follow_a_loss() {
                       "after a pause of {:.0f} s it will begin again, if a plan for these is found",
                       to_begin.count());
   const Seconds spent = has_asked ? kPatienceForLostNodes : Seconds{};  // Under an earlier epoch.
-  if (!job_.gangs.empty() || spent + waited < (can_go_on ? kPatienceForLostNodes : to_begin))
-    return;
+  if (!job_.gangs.empty() || job_.now < offer_.settled_at) return;
+  if (spent + waited < (can_go_on ? kPatienceForLostNodes : to_begin)) return;
   need_plan({.cause = can_go_on ? Cause::kShrunk : Cause::kStranded, .cluster = offer});
 }
 

@@ -140,6 +140,22 @@ TEST(FollowingTheCluster, OneThatNoPlanFitsAsksOnceSaysWhyAndKeepsItsWorkForTheN
   });
 }
 
+TEST(FollowingTheCluster, NodesThatReturnOneByOneAfterALongPauseFindTheJobsWorkKept) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.keeps_work = scene.world.chance(0.5);
+    scene.start_wide({.fewest_nodes = kNodesLeft + 1});
+    const std::uint64_t saved = scene.saved_step();
+    scene.pass(Seconds{600});
+    for (MachineNumber machine = kNodesLeft; machine < kNodes; ++machine) {
+      scene.cluster.restart(machine);
+      scene.pass(Seconds{scene.world.uniform(1, 7)});
+    }
+    ASSERT_TRUE(scene.within(20, [&] { return scene.computes(); }));
+    EXPECT_EQ(scene.seen().plans, 1);
+    EXPECT_GE(scene.saved_step(), saved);
+  });
+}
+
 TEST(FollowingTheCluster, NodesThatRestartChangeNoPlan) {
   for_each_scene(20, [](Scene& scene) {
     scene.start_wide();
@@ -153,7 +169,10 @@ TEST(FollowingTheCluster, NodesThatRestartChangeNoPlan) {
 TEST(FollowingTheCluster, AJobWhoseClusterTriplesTakesAllOfItAndLosesNoStep) {
   for_each_scene(20, [](Scene& scene) {
     scene.start_narrow();
-    ASSERT_TRUE(scene.within(45, [&] { return scene.seen().plans == 2; }));
+    ASSERT_TRUE(scene.within(45, [&] {
+      EXPECT_THAT(scene.status().reason, testing::Not(HasSubstr("has failed it")));
+      return scene.seen().plans == 2;
+    }));
     std::uint64_t saved = 0;
     for (const auto& [place, manifest] :
          schedule::read_manifests(scene.cluster.ledger(), scene.job))
