@@ -145,12 +145,44 @@ def test_a_sensitive_eigenvalue_that_roundings_shrink_is_not_overlooked(others: 
             complex(of_matrix(matrix, 1)[0])
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/Z12-a-jordan-block-near-the-tolerance.md")
 def test_a_long_jordan_block_is_right_or_raises() -> None:
     for value in np.random.default_rng(0).uniform(1, 2, 5):
         with contextlib.suppress(harrow.Inexact):
             found = complex(of_matrix(value * (np.eye(30) + 4e-10 * np.eye(30, k=1)), 1)[0])
             assert abs(found / value - 1) <= 1e-10
+
+
+@pytest.mark.parametrize(
+    ("size", "link", "option", "allowed"),
+    [
+        (200, 1.5e-10, "tolerance", 1e-10),
+        (30, 4e-5, "tolerance", 1e-5),
+        (30, 0.04, "tolerance", 0.01),
+        (30, 4e-5, "atol", 1e-5),
+        (30, 0.15, "atol", 0.01),
+    ],
+)
+def test_a_complex_jordan_block_beside_other_eigenvalues_is_right_or_raises(
+    size: int, link: float, option: str, allowed: float
+) -> None:
+    for seed in range(3):
+        rng = np.random.default_rng(seed)
+        value, phases = np.exp(1j * rng.uniform(0, 6)), np.exp(1j * rng.uniform(0, 6, size))
+        matrix = np.diag([*[value] * size, 2, *rng.uniform(-0.5, 0.5, 40)])
+        matrix[:size, :size] += link * phases * np.eye(size, k=1)
+        result = of_matrix(matrix, 2, **{option: allowed})
+        assert abs(complex(result[0]) - 2) <= allowed
+        with contextlib.suppress(harrow.Inexact):
+            assert abs(complex(result[1]) - value) <= allowed
+
+
+@pytest.mark.parametrize("spacing", [0, 1e-13, 1e-10, 1e-8])
+def test_a_crowd_of_eigenvalues_that_are_hardly_coupled_passes(spacing: float) -> None:
+    spectrum = [*(1 - spacing * np.arange(6)), *np.linspace(-0.5, 0.5, 60)]
+    gauge = np.random.default_rng(0).uniform(0.5, 2, len(spectrum))
+    matrix = similar_to(np.diag(spectrum))
+    for row in (matrix, matrix * gauge / gauge[:, None]):
+        assert np.allclose(of_matrix(row, 6).value, spectrum[:6], 0, 1e-10)
 
 
 def test_a_search_that_runs_out_of_products_keeps_only_what_it_has_settled() -> None:

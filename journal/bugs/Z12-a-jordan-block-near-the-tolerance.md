@@ -1,6 +1,6 @@
 # Z12. A long Jordan block passes with an error above the tolerance
 
-**Open.** `test_a_long_jordan_block_is_right_or_raises` is expected to fail.
+**Fixed,** before any release. The table is from before.
 
 The row is v (1 + c N), where N shifts n states. Its only eigenvalue is v.
 
@@ -21,7 +21,25 @@ Blocks of 2 and 4 states never passed wrongly. The longer the block, the further
 Roundings spread the eigenvalue over a circle, whose radius is their nth root, and so is nearly the same in every run. Each run gives the point of that circle with the largest modulus.
 So the runs lie closer to each other than to the centre, and the least margin of 2.7 does not cover that.
 
-## What might cure it
+## Fix
 
-A search knows its other Ritz values on that circle. Its doubt could include the width of a cluster whose Schur block is far from diagonal.
-Or [the shake](Z11-an-overlooked-sensitive-eigenvalue.md) could be made with two sizes, whose rises give the radius. Neither was tried.
+A Ritz value's doubt now includes the width of its cluster in the final projection (`execute/krylov/clusters.h`), where first-order theory has no premise. That is so if either holds:
+
+- Another Ritz value lies within 64 times the residual times the condition number in the projection.
+- Three others lie within 256 tolerances. The projection holds only part of a long block, and so understates its condition number. An `atol` counts as a tolerance here, and either as at most 1e-4.
+
+In both cases the cluster's Schur block must be far from diagonal: the norm of its upper part exceeds a tie, and half the cluster's width. A normal row's is only its residual.
+
+| trials | before | after |
+|---|---|---|
+| 240 blocks of 3 to 200 states: plain, complex, gauged, beside others, with an `atol` | 19 wrong | 0 wrong, before the half width and the `atol` were added |
+| 1,260 blocks of 5 to 200 states, tolerances from 1e-11 to 1e-2, also with 6 or 12 vectors | not run | 0 wrong |
+| 180 random matrices, three eigenvalues, tolerances up to 1e-2 | not run | no alarm |
+| 192 pairs and crowds of six, 0 to 2e-2 apart, symmetric or in a gauge of up to 2 or 10 each way | not run | 4 alarms |
+
+Those four are crowds whose spacing is 1 or 10 tolerances, in the gauge of 10. Without the half width, the gauge of 2 had four too.
+Many Jordan blocks that passed rightly now raise: of the first 240, 133 passed before, and 67 with the first version.
+
+The constants rest on these trials, and are no proof. The true condition number could be had rigorously, by solving for the left eigenvector's overlap with the last start along with the restarts. That needs more state in each checkpoint, and was not built.
+
+Tests: `test_a_long_jordan_block_is_right_or_raises` and the two after it.

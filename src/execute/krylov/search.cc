@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "base/error.h"
+#include "execute/krylov/clusters.h"
 #include "execute/krylov/exclusion.h"
 
 namespace harrow::krylov {
@@ -38,6 +39,19 @@ std::vector<double> falling_moduli(Matrix matrix) {
   return moduli;
 }
 
+double tolerance_of(const Goal& goal) {
+  return std::min(goal.tolerance, kLoosestTolerance);
+}
+
+double tie_at(double modulus, const Goal& goal, double scale) {
+  return std::max({kTie * tolerance_of(goal) * modulus, kLeastTie * scale, 0x1p-500});
+}
+
+double residual_at(double modulus, const Goal& goal, double scale) {
+  const double share = goal.is_check ? kResidualOfCheck : kResidualOfAnswer;
+  return std::max(share * tolerance_of(goal) * modulus, kLeastResidual * scale);
+}
+
 // One call of Search::advance().
 class Step {
  public:
@@ -45,7 +59,6 @@ class Step {
       : search_(search),
         goal_(goal),
         norm_(norm),
-        tolerance_(std::min(goal.tolerance, kLoosestTolerance)),
         locked_(search.locked),
         size_(search.size - locked_),
         active_(search.projection.part(locked_, locked_, size_, size_), goal.is_real),
@@ -80,9 +93,7 @@ class Step {
  private:
   std::uint32_t wanted() const { return goal_.eigenvalues - search_.given_up; }
 
-  double tie(double modulus) const {
-    return std::max({kTie * tolerance_ * modulus, kLeastTie * search_.scale, 0x1p-500});
-  }
+  double tie(double modulus) const { return tie_at(modulus, goal_, search_.scale); }
 
   // By falling modulus. The first `favoured` win a tie with an equal value.
   Places ranked(const std::vector<Complex>& values, std::uint32_t favoured) const {
@@ -120,9 +131,7 @@ class Step {
     double last_row = 0;
     for (std::uint32_t i = 0; i < count; ++i)
       last_row = std::hypot(last_row, std::abs(front.vectors(size_ - 1, i)));
-    const double share = goal_.is_check ? kResidualOfCheck : kResidualOfAnswer;
-    const double allowed = std::max(share * tolerance_ * least, kLeastResidual * search_.scale);
-    return norm_ * last_row <= allowed ? count : 0;
+    return norm_ * last_row <= residual_at(least, goal_, search_.scale) ? count : 0;
   }
 
   // Beyond it an eigenvalue would displace one of the first `count`.
@@ -212,7 +221,7 @@ class Step {
 
   Search& search_;
   const Goal& goal_;
-  const double norm_, tolerance_;
+  const double norm_;
   const std::uint32_t locked_, size_;  // The second counts the active vectors.
   Schur active_;
   std::vector<Complex> values_;  // The locked, and then the active.
@@ -246,6 +255,21 @@ std::vector<double> Search::rises(const Dither& dither) const {
       most[i] = std::max(most[i], (after.at(i) - before.at(i)) / places_of_column);
   }
   return most;
+}
+
+std::vector<double> Search::widths(const Goal& goal, double atol) const {
+  std::vector<double> found(values.size());
+  if (settled == 0) return found;
+  const Schur form(projection.part(0, 0, size, size), /*is_real=*/false);
+  for (std::uint32_t i = 0; i < settled; ++i) {
+    const double modulus = std::abs(values[i]);
+    const double allowed = std::max(goal.tolerance * modulus, atol);
+    found[i] = width_of_cluster(form, values[i],
+                                {.error = residual_at(modulus, goal, scale),
+                                 .tie = tie_at(modulus, goal, scale),
+                                 .tolerance = std::min(allowed, kLoosestTolerance * modulus)});
+  }
+  return found;
 }
 
 Rotation Search::advance(const Goal& goal, std::span<const Complex> overlaps, double norm) {

@@ -51,6 +51,10 @@ struct Search {
   // pulled below the wanted ones, and which all runs would otherwise overlook.
   std::vector<double> rises(const Dither& dither) const;
 
+  // Once it is finished: for each of `values`, the doubt that other runs may share (clusters.h).
+  // `atol` is in their units.
+  std::vector<double> widths(const Goal& goal, double atol) const;
+
   std::uint32_t size = 0, locked = 0;  // Vectors, without the next one.
   std::uint32_t products = 0;
   std::uint32_t given_up = 0;  // So many of the last eigenvalues, to save the others.

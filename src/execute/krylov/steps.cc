@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "execute/accuracy/verdict.h"
 #include "execute/krylov/basis.h"
 #include "execute/transfers.h"
 #include "plan/krylov/product.h"
@@ -94,6 +95,17 @@ void note_errors(Context& context, const KrylovStep& step, std::span<const Magni
   state.is_amplified |= sums[1] > 0;
 }
 
+Goal goal_of(const Context& context, const KrylovStep& step) {
+  const Krylov& row = context.program.krylov.value();
+  return {.eigenvalues = row.eigenvalues,
+          .vectors = row.vectors,
+          .most_products = row.most_products,
+          .dimension = whole_elements(context.program.values[step.vector]),
+          .is_real = is_real(context.program.element),
+          .tolerance = context.plan.checks.goal.tolerance,
+          .is_check = thread_dither().checks()};
+}
+
 void take(Context& context, const KrylovStep& step) {
   State state = read_state(context, step);
   auto [size, exp2] = of_rank_0(context, std::pair(state.search.size, state.exp2));
@@ -107,15 +119,7 @@ void take(Context& context, const KrylovStep& step) {
 
   Rotation own;
   if (context.rank == 0) {
-    const Krylov& row = context.program.krylov.value();
-    own = state.search.advance({.eigenvalues = row.eigenvalues,
-                                .vectors = row.vectors,
-                                .most_products = row.most_products,
-                                .dimension = whole_elements(context.program.values[step.vector]),
-                                .is_real = is_real(context.program.element),
-                                .tolerance = context.plan.checks.goal.tolerance,
-                                .is_check = thread_dither().checks()},
-                               overlaps, norm);
+    own = state.search.advance(goal_of(context, step), overlaps, norm);
     write_state(context, step, state);
   }
   const auto [rotation, is_finished] = of_rank_0(context, std::pair(own, state.search.is_finished));
@@ -124,13 +128,13 @@ void take(Context& context, const KrylovStep& step) {
 }
 
 // A check moves each eigenvalue by a last place of the row's scale, so that two zeros do not agree.
-// It moves a sensitive one by its `rise`.
+// It moves a sensitive one by its `own_doubt`.
 // One that it has not settled is moved by about that whole scale, so that it confirms nothing.
-std::pair<Complex, double> with_noise(const State& state, std::uint32_t place, double rise) {
+std::pair<Complex, double> with_noise(const State& state, std::uint32_t place, double own_doubt) {
   const Search& search = state.search;
   const bool is_settled = place < search.settled;
   const double doubt =
-      is_settled ? std::max(0x1p-52 * search.scale, rise) : std::max(search.scale, 0x1p-500);
+      is_settled ? std::max(0x1p-52 * search.scale, own_doubt) : std::max(search.scale, 0x1p-500);
   const double angle = static_cast<double>(thread_dither().at(place).seed) * 0x1p-54;
   const Complex move = thread_dither().checks() ? std::polar(doubt, angle) : Complex();
   return {search.values[place] + move, std::min(std::max(doubt, state.noise), kLargestNoise)};
@@ -169,8 +173,10 @@ bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* su
   double most_noise = 0;
   const std::vector<double> rises =
       state.search.rises(thread_dither().at(state.search.values.size()));
+  const double atol = allowed_error(context.plan.checks.goal, 0, state.exp2.value_or(0));
+  const std::vector<double> widths = state.search.widths(goal_of(context, step), atol);
   for (std::uint32_t place = 0; place < state.search.values.size(); ++place) {
-    const auto [value, noise] = with_noise(state, place, rises[place]);
+    const auto [value, noise] = with_noise(state, place, std::max(rises[place], widths[place]));
     add_output(*sum, layout.output_starts[place + 1], state, {value}, noise);
     all.push_back(value);
     most_noise = std::max(most_noise, noise);
