@@ -346,13 +346,16 @@ def test_a_distributed_job_that_loses_twelve_digits_is_right_through_a_kill():
     assert result.stats.recoveries > 0 and result.stats.bytes_sent > 0
 
 
-def test_a_rounded_power_of_ten_gives_no_digits_beyond_a_double():
+@pytest.mark.parametrize("exponent", [22, 23, -1, 0.5, -299, 1234.5])
+@pytest.mark.parametrize("options", [{"precision": "wide"}, {"tolerance": 1e-24}], ids=str)
+def test_a_power_of_ten_has_all_its_digits_also_in_a_job_fetched_by_its_id(
+    client, exponent, options
+):
     qtn = pytest.importorskip("quimb.tensor")
     network = qtn.Tensor(np.array([1.0, 1]), ["i"]) & qtn.Tensor(np.array([1.0, 2]), ["i"])
-    network.exponent = 22
-    assert round(harrow.contract(network, precision="wide")) == 3 * 10**22
-    network.exponent = 23
-    with pytest.raises(OverflowError):
-        round(harrow.contract(network, precision="wide"))
-    with pytest.raises(harrow.Refused, match="exponent"):
-        harrow.contract(network, tolerance=1e-24)
+    network.exponent = exponent
+    job = client.submit(network, **options)
+    fetched = client.job(job.id).result(PATIENCE_SECONDS)
+    square = 9 * Fraction(10) ** int(2 * exponent)
+    for result in (fetched, harrow.contract(network, optimize=[(0, 1)], **options)):
+        assert abs(result.as_fraction() ** 2 / square - 1) < 1e-27

@@ -23,13 +23,14 @@ from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .inherited_errors import InheritedErrors
 from .lost_digits import contract_problems_by, contract_samples_by
-from .network import Labels, Network, as_network, as_structure, is_from_quimb
+from .network import Labels, Network, as_network, as_structure, is_from_quimb, with_precise_factors
 from .options import (
     LISTS_OF_SWEEPS,
     PLAN_OPTIONS,
     check_job_keywords,
     check_keywords,
     engine_options,
+    may_keep_low_parts,
     options_json,
 )
 from .parts import as_parts, key_of_part
@@ -231,6 +232,8 @@ def _run(
     if client is not None:
         return client.submit(network, optimize=optimize, **options).result(progress=progress)
 
+    if may_keep_low_parts(network.structure, options):
+        network = with_precise_factors(network)
     options = engine_options(network.structure, optimize, options, len(network.factors))
     summary, content = _run_here(network, options)
     if network.structure.sample_index:

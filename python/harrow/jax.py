@@ -148,7 +148,8 @@ def _contract(
     def run(values: dict[int, Any], power: Any, labels: Any, open_: Labels, **more: Any) -> Result:
         given = constants | values
         network = as_network([given[number] for number in range(len(labels))], labels, open_)
-        factors = factors_of_power_of_ten(real_exponent(exponent if power is None else power))
+        network.structure.exponent = real_exponent(exponent if power is None else power)
+        factors = factors_of_power_of_ten(network.structure.exponent)
         is_part = finish is not None and options.get("client") is not None
         with (as_parts if is_part else contextlib.nullcontext)(options | more) as own:
             result = embedded.contract_network(

@@ -4,6 +4,7 @@ The engine checks networks. Only what cannot be written to a file at all is refu
 """
 
 import copy
+import decimal
 import itertools
 import json
 import operator
@@ -38,8 +39,8 @@ class Structure:
 
     #: Keeps its job from wide arithmetic, whose check would not cover the rounding of an entry.
     doubles_only = False
-    #: Whether quimb's power of ten is no double. Digits beyond a double's would then be wrong.
-    has_rounded_factors = False
+    #: quimb's power of ten, which is among the network's `factors`, rounded to doubles.
+    exponent = 0.0
 
     def __init__(
         self,
@@ -61,7 +62,7 @@ class Structure:
         #: Empty, or else the one index whose values are contracted as separate samples.
         self.sample_index: Labels = ()
 
-    def to_json(self, extra_scalars: int = 0) -> bytes:
+    def to_json(self, extra_scalars: int = 0, last_is_pair: bool = False) -> bytes:
         names = self.names
         inputs = [[names[label] for label in labels] for labels in self.inputs]
         structure: dict[str, Any] = {
@@ -73,6 +74,9 @@ class Structure:
                 if label in self.sizes
             },
         }
+        if last_is_pair:
+            pair = "'" * (1 + max(map(len, names.values()), default=0))  # No other has that name.
+            structure["inputs"][-1], structure["size_dict"][pair] = [pair], 2
         if self.joint:
             structure["joint"] = [names[label] for label in self.joint]
         for label in self.sample_index:
@@ -89,7 +93,8 @@ class Network:
     structure: Structure
     arrays: list[np.ndarray]
     # More tensors, after the user's: scalars whose product may be beyond a float's range.
-    factors: list[float]
+    # The last may be the pair of `with_precise_factors`.
+    factors: list[Any]
 
     def __repr__(self) -> str:
         return f"Network({len(self.arrays)} tensors, output={self.structure.output})"
@@ -101,7 +106,8 @@ class Network:
 
     def entries(self) -> dict[str, Any]:
         """The arrays of its .npz file, by name."""
-        text = np.frombuffer(self.structure.to_json(len(self.factors)), dtype=np.uint8)
+        has_pair = any(map(np.ndim, self.factors[-1:]))
+        text = np.frombuffer(self.structure.to_json(len(self.factors), has_pair), dtype=np.uint8)
         values: list[Any] = [*map(_without_empty_axes, self.arrays), *self.factors]
         tensors = {f"t{number}": value for number, value in enumerate(values)}
         return {"network": text, **tensors}
@@ -116,6 +122,19 @@ def in_doubles_only(network: Network) -> Network:
     structure = copy.copy(network.structure)
     structure.doubles_only = True
     return replace(network, structure=structure)
+
+
+def with_precise_factors(network: Network) -> Network:
+    """For a job that keeps its low parts. One more tensor, whose two entries are summed, undoes
+    the rounding of the power of ten."""
+    if (exponent := network.structure.exponent) in _EXACT_POWERS_OF_TEN:
+        return network
+    wide_enough = decimal.Context(prec=60, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
+    ratio = wide_enough.power(10, decimal.Decimal.from_float(exponent))
+    for factor in factors_of_power_of_ten(exponent):
+        ratio = wide_enough.divide(ratio, decimal.Decimal.from_float(factor))
+    correction = np.array([1, float(wide_enough.subtract(ratio, 1))])
+    return replace(network, factors=[*network.factors, correction])
 
 
 def as_network(
@@ -172,7 +191,7 @@ def as_network(
     if signed is not inputs:  # An open index that only signs have spread runs over no problems.
         spread = set(Structure(inputs, None, {}).output) - set(Structure(signed, None, {}).output)
         structure.joint = [label for label in structure.output if label in spread]
-    structure.has_rounded_factors = exponent not in _EXACT_POWERS_OF_TEN
+    structure.exponent = exponent
     return Network(structure, arrays, factors_of_power_of_ten(exponent))
 
 

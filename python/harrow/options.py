@@ -82,10 +82,12 @@ def check_job_keywords(function: str, options: dict[str, Any]) -> None:
     check_keywords(function, options, known | {"client", "optimize", "progress"})
 
 
-def _needs_low_parts(options: dict[str, Any]) -> bool:
-    tolerance = options.get("tolerance")
+def may_keep_low_parts(structure: Structure, options: dict[str, Any]) -> bool:
+    tolerance = plain_scalar(options.get("tolerance"))
     is_tiny = isinstance(tolerance, float) and 0 < tolerance < LEAST_TOLERANCE_OF_DOUBLES
-    return is_tiny and "atol" not in options and options.get("precision") != "double"
+    is_plain = not (structure.sample_index or options.get("environments"))
+    precision = options.get("precision")
+    return is_plain and (precision == "wide" or (is_tiny and precision is None))
 
 
 def engine_options(
@@ -93,11 +95,6 @@ def engine_options(
 ) -> dict[str, Any]:
     """`extra_scalars` tensors follow the user's, who knows nothing of them."""
     options = {name: plain_scalar(value) for name, value in options.items() if value is not None}
-    if structure.has_rounded_factors and _needs_low_parts(options):
-        raise Refused(
-            "this network's `exponent` is a power of ten that no double holds, so the result has "
-            "only 16 digits; set it to 0, and apply it to `as_fraction()` yourself"
-        )
     if "readings" in options:
         options["readings"] = _as_json("readings", options["readings"])
     for side in {"before", "after"} & options.keys():

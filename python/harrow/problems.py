@@ -47,8 +47,6 @@ def checked_result(
         if 0 < (own := _figure(of_both["error_estimate"])) < math.inf:  # The mantissa has more.
             log2_error += math.log2(1 + rounding / own)
             shared = Shared(mantissa, shared.exp2, own + rounding, log2_error)
-        if structure and structure.has_rounded_factors:
-            low_parts = None
     entries, losses = None, None
     labels = structure.output if structure else None
     if found := summary.get("problems"):
