@@ -38,9 +38,13 @@ def test_an_order_is_found_for_a_cluster_that_the_sweep_fills_to_the_last_megaby
     assert compare(170420, nodes=13).ratio <= WORST_RATIO
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1481")
 def test_that_order_is_also_found_when_the_first_six_searches_are_unlucky():
     assert compare(170420, nodes=13, search_seed=6).ratio <= WORST_RATIO
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1481")
+def test_that_order_is_found_with_the_unluckiest_seed_that_we_know():
+    assert compare(170420, nodes=13, search_seed=12).ratio <= WORST_RATIO
 
 
 def test_a_thin_torus_is_sliced_to_fit_one_node():

@@ -8,6 +8,7 @@ import pytest
 import yaml
 
 import harrow.jax
+from harrow.network import as_network
 from harrow.options import PLAN_OPTIONS, RUN_OPTIONS, SUBMIT_OPTIONS
 
 from .support import run_command
@@ -20,6 +21,7 @@ NOT_KEYWORDS = {
     "no_probe",
     "out",
     "out_environments",
+    "out_low_parts",
     "out_mantissa",
     "parent",
     "slice",
@@ -57,4 +59,11 @@ def test_the_client_takes_the_options_of_the_api():
 def test_the_client_takes_the_options_of_the_command(command, options):
     flags = re.findall(r"^  --([\w-]+)", run_command(command, "--help").stdout, re.MULTILINE)
     names = {flag.replace("-", "_") for flag in flags} - NOT_KEYWORDS
-    assert names | {"sliced_indices"} == options
+    assert names | {"legend", "sliced_indices"} == options
+
+
+@pytest.mark.parametrize("command", ["run", "plan"])
+def test_the_command_takes_a_legend_though_its_help_leaves_that_out(command, tmp_path):
+    as_network(*PAIR, None).write(path := tmp_path / "pair.npz")
+    refusal = run_command(command, str(path), "--legend", "[1]")
+    assert "only a job with readings can have a legend" in refusal.stderr

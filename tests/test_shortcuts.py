@@ -98,7 +98,7 @@ def test_no_real_form_seeds_a_sector_that_outgrows_the_right_one(noise: float) -
 
 def test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check() -> None:
     network = replace(faint_sector(9, 60, 1e-8), corner_charge=0).norm()
-    options: dict[str, Any] = {"memory": "23MiB", "threads": 1, "planning_seconds": 0.01}
+    options: dict[str, Any] = {"memory": "18MiB", "threads": 1, "planning_seconds": 0.01}
     with pytest.raises(harrow.Refused):
         harrow.contract(*network, whole_tensors=True, **options)
     assert harrow.contract(*network, verify=False, **options).assurance == "measured"
@@ -115,10 +115,16 @@ def test_a_large_one_gets_it_in_the_memory_of_its_real_form() -> None:
     assert "mirror" in str(harrow.plan(*network, memory="900MiB", threads=1, seconds=0.01))
 
 
+def test_a_faint_sector_that_fits_as_given_only_in_parts_is_answered() -> None:
+    network = replace(faint_sector(9, 60, 1e-16), fugacity=0.1).norm()
+    result = harrow.contract(*network, memory="23MiB", threads=1, planning_seconds=0.01)
+    assert_agrees(result, without_shortcuts(*network))
+
+
 @pytest.mark.xfail(raises=harrow.Inexact, strict=True, reason="N1200")
 def test_a_faint_sector_is_answered_in_the_memory_of_its_real_form() -> None:
     network = replace(faint_sector(9, 60, 1e-16), fugacity=0.1).norm()
-    result = harrow.contract(*network, memory="23MiB", threads=1, planning_seconds=0.01)
+    result = harrow.contract(*network, memory="18MiB", threads=1, planning_seconds=0.01)
     assert_agrees(result, without_shortcuts(*network))
 
 

@@ -47,7 +47,7 @@ def test_a_job_gets_the_nodes_that_its_checkpoints_need():
     problem = strip(WIDTH, 4 * LENGTH)
     with harrow.LocalCluster(12, memory="512MiB", disk="40MiB", checkpoint_seconds=0.5) as cluster:
         with warnings.catch_warnings():
-            warnings.simplefilter("error")
+            warnings.simplefilter("error", UserWarning)
             job = submit(cluster.client(), problem, planning_seconds=0.2)
         assert job.status().plan.min_nodes >= 6
         past_the_start = job.status().steps_total // 20

@@ -43,6 +43,7 @@ For the real forms that format 7 planned, see [N1430](N1430-what-older-nodes-add
 `test_no_real_form_seeds_a_sector_that_outgrows_the_right_one` and `test_a_job_that_fits_only_in_a_leaky_real_form_gets_it_with_a_check`.
 `test_a_faint_sector_that_does_not_fit_as_given_gets_the_mirror` and `test_a_large_one_gets_it_in_the_memory_of_its_real_form`.
 `test_a_faint_sector_is_answered_in_the_memory_of_its_real_form` shows what is left, and is expected to fail.
+Since [rows run in parts](../decisions/rows-in-parts.md), its 9 × 60 sites fit as given in 22 MiB, and are right. From 16.5 to 20 MiB they still get the real form and raise, so the tests give 18 MiB in place of 23.
 
 ## Cost
 

@@ -26,9 +26,11 @@ After a futile search, planning still goes on while it has cost less than the lo
 
 Three of those six seeds still get over 1.5 times the sweep. The last row was rejected. Its planning took up to 44 s on busy cores, which is more than it saved in some cases, and every job that truly needs slices would pay that for nothing.
 
+Since [rows run in parts](../decisions/rows-in-parts.md), the seeds 0, 3 to 7, 18, 24 and 30 get 0.27 to 1.19 times the sweep. Seed 12 gets 284 s, which is 21.5 times, exactly as at a5aaf695. Repeated runs of the seeds 6 and 12 gave the same plans.
+
 ## Test
 
-`test_an_order_is_found_for_a_cluster_that_the_sweep_fills_to_the_last_megabyte` now has to pass. `test_that_order_is_also_found_when_the_first_six_searches_are_unlucky` is a strict expected failure.
+`test_an_order_is_found_for_a_cluster_that_the_sweep_fills_to_the_last_megabyte` now has to pass. `test_that_order_is_also_found_when_the_first_six_searches_are_unlucky` passes thanks to parts. `test_that_order_is_found_with_the_unluckiest_seed_that_we_know` is a strict expected failure.
 
 ## Cost
 
