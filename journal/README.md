@@ -190,6 +190,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |
 | [A review of the proof for circuits](measurements/review-of-the-proof-for-circuits.md) | The theorem holds, but two faults lay at its edges. |
+| [Faults against the new kinds of job](measurements/faults-against-the-new-kinds-of-job.md) | Changes of plan, wide runs, eigenvalues, parts, the upgrade from format 8 and repeated backups. They found Z20 and Z21. |
 | [Trials of lifted sums, wide runs and eigenvalues](measurements/trials-of-lifted-sums-wide-runs-and-eigenvalues.md) | Tuned networks and real states against exact references. They found Z10 to Z13. |
 | [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
@@ -829,6 +830,8 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z11](bugs/Z11-an-overlooked-sensitive-eigenvalue.md) | A search overlooked a sensitive largest eigenvalue |
 | [Z12](bugs/Z12-a-jordan-block-near-the-tolerance.md) | A long Jordan block passed with an error above the tolerance |
 | [Z13](bugs/Z13-wide-digits-of-a-rounded-exponent.md) | Wide digits were given for a rounded power of ten |
+| [Z20](bugs/Z20-a-short-outage-left-a-ruinous-plan.md) | A short outage left a job with a ruinous plan |
+| [Z21](bugs/Z21-a-job-began-again-as-its-nodes-returned.md) | A job began again just as its nodes returned |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

@@ -119,10 +119,9 @@ TEST_F(Backups, ARepeatedOneRereadsJustTheJobsThatHaveChanged) {
   ASSERT_TRUE(delete_job(first_.ledger, deleted));
   const JobId later = first_.finish_job();
 
-  const EndedJobs ended(first_.ledger);
   const auto saved = folder_.read<Volume>(folder_.read_head(own_version().format).volumes.at(0));
   ASSERT_EQ(saved.size(), 3u);
-  for (const Item& item : saved) EXPECT_EQ(ended.have_unchanged(item), item.job() == same);
+  EXPECT_EQ(unchanged_among(first_.ledger, saved), std::set{archive::subject_of(same)});
 
   first_.back_up(folder_);
   second_.restore(folder_);

@@ -1,7 +1,6 @@
 #include "node/backup/ended_jobs.h"
 
 #include <algorithm>
-#include <array>
 
 #include "ledger/archive/keys.h"
 #include "ledger/jobs/keys.h"
@@ -10,46 +9,35 @@
 namespace harrow::backup {
 namespace {
 
-std::array<std::string, 3> changing_keys_of(const JobId& job) {
-  return {job_keys::end(job), job_keys::idempotency_of(job),
-          archive::kCalls + archive::subject_of(job)};
-}
-
-Checksum checksum_of_entry(const std::string& key, const std::string& value) {
-  return checksum(bytes_of(encode(std::pair(key, value))));
+void add_unchanged(Ledger& ledger, std::span<const Item> saved, std::set<archive::Subject>& found) {
+  std::vector<std::string> keys;
+  std::vector<const archive::Snapshot*> owners;
+  for (const Item& item : saved) {
+    const std::optional<JobId> job = item.job();
+    if (!job || item.snapshot.stage != archive::kEnded || !item.lost.empty()) continue;
+    keys.insert(keys.end(), {job_keys::end(*job), job_keys::idempotency_of(*job),
+                             archive::kCalls + item.snapshot.subject});
+    owners.resize(keys.size(), &item.snapshot);
+    found.insert(item.snapshot.subject);
+  }
+  if (keys.empty()) return;
+  const Reads present = ledger.get_all(keys);
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const std::optional<Entry>& now = present[i];
+    const auto had = owners[i]->entries.find(keys[i]);
+    const bool is_same = had == owners[i]->entries.end() ? !now : now && now->value == had->second;
+    if (!is_same) found.erase(owners[i]->subject);
+  }
 }
 
 }  // namespace
 
-EndedJobs::EndedJobs(Ledger& ledger) {
-  for (const std::string& prefix : changing_keys_of({})) {
-    // Ledger::scan() keeps to one revision, which a large ledger would not keep for long enough.
-    for (PageRequest request{.prefix = prefix, .limit = kEndsPerPage};;) {
-      const Page page = ledger.read_page(request);
-      for (const Entry& entry : page.entries) {
-        entries_.emplace_back(checksum(bytes_of(entry.key.substr(prefix.size()))),
-                              checksum_of_entry(entry.key, entry.value));
-      }
-      if (!page.more) break;
-      request.from = page.entries.back().key + '\0';
-    }
-  }
-  std::ranges::sort(entries_);
-}
-
-bool EndedJobs::have_unchanged(const Item& saved) const {
-  const std::optional<JobId> job = saved.job();
-  if (!job || saved.snapshot.stage != archive::kEnded || !saved.lost.empty()) return false;
-  const Checksum id = checksum(bytes_of(job->value));
-  std::vector<std::pair<Checksum, Checksum>> had;
-  for (const std::string& key : changing_keys_of(*job)) {
-    const auto entry = saved.snapshot.entries.find(key);
-    if (entry != saved.snapshot.entries.end())
-      had.emplace_back(id, checksum_of_entry(key, entry->second));
-  }
-  std::ranges::sort(had);
-  return std::ranges::equal(
-      had, std::ranges::equal_range(entries_, id, {}, &std::pair<Checksum, Checksum>::first));
+std::set<archive::Subject> unchanged_among(Ledger& ledger, std::span<const Item> saved) {
+  std::set<archive::Subject> found;
+  for (std::size_t first = 0; first < saved.size(); first += kEndsPerRead)
+    add_unchanged(ledger, saved.subspan(first, std::min(kEndsPerRead, saved.size() - first)),
+                  found);
+  return found;
 }
 
 }  // namespace harrow::backup

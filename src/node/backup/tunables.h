@@ -10,8 +10,10 @@ inline constexpr Bytes kVolumeBytes = 128 * KiB;
 // None is larger than this, which is several of the largest manifest of a checkpoint.
 inline constexpr Bytes kLargestRecordFile = 2 * MiB;
 
-// An end may hold a result of 2 KiB, so a page of these stays near 256 KiB.
-inline constexpr std::size_t kEndsPerPage = 128;
+// An end may hold a result of 2 KiB, so a reply with these stays near 128 KiB.
+inline constexpr std::size_t kEndsPerRead = 64;
+// For each page, etcd counts all the keys that follow it. So pages are as large as memory allows.
+inline constexpr std::size_t kSubjectsPerListing = 512;
 
 // A warning names its jobs in so many bytes, which is some 12,000 of them.
 inline constexpr Bytes kMostNameBytes = 256 * KiB;
