@@ -21,6 +21,7 @@ from .support import (
     assert_right,
     assert_within_caps,
     eventually,
+    real_strip,
     request,
     solve,
     strip,
@@ -28,7 +29,7 @@ from .support import (
 )
 
 MIB = 1 << 20
-SMALL, LARGE = 64 * MIB, 256 * MIB
+SMALL, LARGE = 62 * MIB, 280 * MIB
 
 
 def restart_with(
@@ -52,18 +53,22 @@ def restart_with(
 
 @pytest.fixture(scope="module")
 def mixed():
-    """Five small nodes and a large one."""
-    with harrow.LocalCluster(6, SMALL, threads=1, checkpoint_seconds=1) as cluster:
+    """Six small nodes and a large one."""
+    with harrow.LocalCluster(7, SMALL, threads=1, checkpoint_seconds=1) as cluster:
         restart_with(cluster, cluster.layout["nodes"][-1], LARGE)
         yield cluster
 
 
 def test_large_and_small_nodes_hold_whole_what_no_even_gang_could_and_survive_a_loss(mixed):
     client = mixed.client()
-    problem = strip(11, 48)  # 256 MiB at its widest: too much for the large node, or six small.
+    problem = real_strip(12, 32)  # Even in parts, too much for the large node, or seven small.
+    network = problem.arrays, problem.inputs, problem.output
+    for count, cap in (1, LARGE), (7, SMALL):
+        with pytest.raises(harrow.Refused):
+            harrow.plan(*network, nodes=count, memory=cap, threads=1, seconds=1)
     nodes = {node.id: node for node in client.nodes()}
     with MemoryWatch(nodes.values()) as watch:
-        job = submit(client, problem)
+        job = submit(client, problem, planning_seconds=1)
         [gang] = eventually(lambda: [g for g in job.status().gangs if g.checkpoint_step])
         caps = [nodes[member].memory for member in gang.nodes]
         assert set(caps) == {SMALL, LARGE}
@@ -95,9 +100,9 @@ def test_a_network_too_large_for_a_small_node_to_plan_is_passed_on_and_not_refus
 
 
 def test_nodes_of_different_threads_and_caps_form_gangs_and_give_right_answers():
-    with harrow.LocalCluster(6, SMALL, threads=1) as cluster:
+    with harrow.LocalCluster(6, "64MiB", threads=1) as cluster:
         for node, (cap, threads) in zip(
-            cluster.layout["nodes"][3:], [(SMALL, 2), (96 * MIB, 3), (LARGE, 2)], strict=True
+            cluster.layout["nodes"][3:], [(64 * MIB, 2), (96 * MIB, 3), (256 * MIB, 2)], strict=True
         ):
             restart_with(cluster, node, cap, threads)
         client = cluster.client()
