@@ -26,7 +26,29 @@ At 20b549f8, with the quick check and the mirror. All answers were right, to 1e-
 
 With it, the plain and symmetric nights run at 0.45 and 0.40 of the zgemm limit, and the disguised one at 0.64 as before.
 
-## With default settings
+## With compensated sums
 
-At 90d25bb0, where the quick check is off, one pair of `night --physical --at-once` gave 512 jobs an hour for a5aaf695, and 551 now. All 80 answers were right.
+At 90d25bb0, where the quick check was off, one pair of `night --physical --at-once` gave 512 jobs an hour for a5aaf695, and 551 now. All 80 answers were right.
 That ratio, 1.08, is within the spread of a5aaf695's own runs. So nearly all of the gain above is the quick check's.
+
+## With lifted sums
+
+These are default settings, on AVX2. All 480 answers were right, to 1e-13. The first pair of the first table was disturbed by the machine's other tenants.
+
+| `night --physical --at-once` | a5aaf695 | 109efa45 | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 433, 565, 588 | 1,155, 1,373, 1,386 | 2.43 |
+| processor seconds of the whole command | 10,368, 8,231, 7,889 | 4,040, 3,422, 3,398 | 0.42 |
+| the engine's share of the zgemm limit | 0.16, 0.18, 0.17 | 0.39, 0.39, 0.44 | |
+
+So the aim of 2.5 is missed narrowly. `quench-d3`, `quench-d4-cylinder` and `ground-d3-cylinder` take a third run in every night, and none at a5aaf695. That is 3.6 of the night's 50 TFlop, and `quench-d3` ends last.
+Their estimates are below 3e-11, so it is presumably [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md). That was not confirmed.
+
+On another, more disturbed machine, the faster copies and the new passes in sectors were timed by themselves:
+
+| `night --physical --at-once` | fef8cbd9, with lifted sums | eda43e93, with those too | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 960, 974, 1,014 | 964, 1,090, 1,194 | 1.12 |
+| processor seconds | 4,652, 4,630, 4,510 | 4,443, 4,246, 3,924 | 0.92 |
+
+The disguised `night` ran once at b12d494e, on a Xeon and not beside a5aaf695. All 40 answers were right. Seven jobs took three runs, and one took five.
