@@ -51,4 +51,11 @@ On another, more disturbed machine, the faster copies and the new passes in sect
 | jobs an hour | 960, 974, 1,014 | 964, 1,090, 1,194 | 1.12 |
 | processor seconds | 4,652, 4,630, 4,510 | 4,443, 4,246, 3,924 | 0.92 |
 
+The plain and symmetric nights miss their aim of 2. All 480 of their answers were right, and every job took two runs. The machine grew faster meanwhile: by the share of the zgemm limit, the ratios are 1.37 and 1.48.
+
+| jobs an hour | a5aaf695 | b12d494e | ratio of medians |
+|---|---|---|---|
+| `night --plain --at-once` | 715, 751, 866 | 1,090, 1,079, 1,132 | 1.45 |
+| `night --symmetric --at-once` | 1,402, 1,398, 1,531 | 1,966, 2,248, 2,367 | 1.60 |
+
 The disguised `night` ran once at b12d494e, on a Xeon and not beside a5aaf695. All 40 answers were right. Seven jobs took three runs, and one took five.
