@@ -22,6 +22,7 @@ from .multiples import multiplied
 from .status import StatusWatch
 from .sweep import Sweep
 from .throttle import throttled
+from .time_report import write_time_table
 from .workloads.crowd import with_a_crowd
 from .workloads.physical.night import physical_night
 from .workloads.standard import NAMES, Workload, all_at_once, made_plain, only, standard_workload
@@ -73,6 +74,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--no-symmetry", action="store_true", help="submit with symmetry=False")
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
+    parser.add_argument("--time-table", type=Path, help="write here where the time went")
     parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")
 
     own = parser.add_argument_group("a new cluster on this host; by default the workload's own")
@@ -188,6 +190,8 @@ def main() -> int:
         run = driver.run(kill_times(arguments, workload), arguments.seed, sweep, lose_rack_at)
         for report in last_words(run, cluster.logs):
             say(report)
+        if arguments.time_table:
+            write_time_table(arguments.time_table, run, client, cluster.token, limit)
 
     for failure in run.failures():
         say(f"FAILED: {failure}")

@@ -40,6 +40,7 @@ class Entry:
     problem: Problem
     job: harrow.Job | None = None
     submitted: float = 0
+    accepted: float = 0
     answered: float = 0
     plan: harrow.JobPlan | None = None
     result: harrow.Result | None = None
@@ -54,6 +55,7 @@ class Run:
     status: StatusWatch | None
     killed: list[harrow.Node] = field(default_factory=list)
     sweep: Sweep | None = None
+    started_at: float = 0  # In seconds since 1970.
 
     def failures(self) -> list[str]:
         failed = [f"{e.recipe.name}: {e.failure}" for e in self.entries if e.failure]
@@ -104,7 +106,7 @@ class Driver:
         self._run.sweep = sweep
         pool = ThreadPoolExecutor(len(self._run.entries) + 1)
         with self._run.memory, self._run.status or contextlib.nullcontext():
-            self._started = time.monotonic()
+            self._started, self._run.started_at = time.monotonic(), time.time()
             futures = [pool.submit(self._see_through, entry) for entry in timed]
             crowd = [pool.submit(self._see_sweep_through, sweep)] if sweep else []
             while (faults or quick) and wait(futures, PROGRESS_POLL_SECONDS).not_done:
@@ -126,6 +128,7 @@ class Driver:
         entry.submitted = self._now()
         try:
             entry.job = self._submit(entry.recipe, entry.problem)
+            entry.accepted = self._now()
             if self._run.status:
                 self._run.status.add(entry.job)
             entry.result = entry.job.result(self._timeout - self._now())

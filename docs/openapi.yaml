@@ -389,6 +389,42 @@ paths:
         "401": {$ref: "#/components/responses/Unknown"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/timesheet:
+    get:
+      operationId: getTimesheet
+      summary: What this node has lately spent its time on (operations.md).
+      responses:
+        "200":
+          description: Its last 1,024 stints. Between them it had no job.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [stints]
+                properties:
+                  stints:
+                    type: array
+                    items:
+                      type: object
+                      required: [activity, job, members, run, began, seconds, processor_seconds, sending, awaiting_data,
+                                 voting, checkpointing, flops, bytes_sent]
+                      properties:
+                        activity: {enum: [planning, joining, linking, standing, fetching, restoring, running, summing]}
+                        job: {type: string}
+                        members: {type: integer, description: "Of the gang, or 0 if that was not known."}
+                        run: {type: integer, description: "0 for the answer, and more for its checks."}
+                        began: {type: number, description: In seconds since 1970.}
+                        seconds: {type: number}
+                        processor_seconds: {type: number, description: "Of the whole process, or 0 for planning."}
+                        sending: {type: number, description: Seconds of waiting while its own messages had not all left.}
+                        awaiting_data: {type: number, description: Seconds of waiting only for its peers' messages.}
+                        voting: {type: number, description: Seconds of waiting for the gang to agree on something.}
+                        checkpointing: {type: number, description: Seconds of standing still for a checkpoint.}
+                        flops: {type: number}
+                        bytes_sent: {type: number}
+        "401": {$ref: "#/components/responses/Unknown"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /metrics:
     get:
       operationId: getNodeMetrics

@@ -142,6 +142,7 @@ def use_nodes(api):
     eventually(lambda: api("GET /v1/usage", params={"nodes": node})["usage"])
     for path in ("/v1", "/v1/health", "/metrics", "/metrics/cluster", "/metrics/targets", "/"):
         api(f"GET {path}")
+    api("GET /v1/timesheet")
     api("GET /page/{file}", "index.html")
 
 

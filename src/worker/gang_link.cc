@@ -1,6 +1,7 @@
 #include "worker/gang_link.h"
 
 #include "base/hang_detection/watched_thread.h"
+#include "base/timesheet.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -37,6 +38,7 @@ void GangLink::send(Rank to, Buffers buffers, Ticket ticket) {
 void GangLink::receive(Rank from, Buffers buffers, Ticket ticket) {
   std::unique_lock lock(tally_mutex_);
   tally_.receiving(from, ticket);
+  is_voting_ = buffers.size() == 1 && buffers[0].size() == 1;
   lock.unlock();
   transport_->receive(from, std::move(buffers), ticket);
 }
@@ -56,6 +58,8 @@ std::vector<Transport::Ticket> GangLink::wait() {
   mailbox_.end_waiting();
   const Clock::time_point now = Clock::now();
   std::unique_lock lock(tally_mutex_);
+  const Wait cause = is_voting_ ? Wait::kVote : tally_.is_sending() ? Wait::kSending : Wait::kData;
+  timesheet().waited(cause, now - began);
   tally_.waited(now - began);
   tally_.completed(tickets);
   lock.unlock();

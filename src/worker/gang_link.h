@@ -44,6 +44,7 @@ class GangLink : public Transport {
   mutable std::mutex tally_mutex_;  // To change it, or to read it from another thread.
   WaitTally tally_;
   Clock::time_point tally_sent_at_;
+  bool is_voting_ = false;  // The last message that it asked for is a single byte.
 };
 
 }  // namespace harrow::schedule

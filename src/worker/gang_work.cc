@@ -9,6 +9,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
+#include "base/timesheet.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/capture.h"
 #include "execute/samples/sample_runner.h"
@@ -58,6 +59,8 @@ class GangWork {
  private:
   void form_and_work() {
     step_back_to(Priority::kTransport);
+    timesheet().set_members(setup_.members.size());
+    timesheet().turn_to(Activity::kLinking);
     // Forming comes before fetching, whose time differs from member to member.
     if (setup_.members.size() > 1) {
       link_.emplace(form(), mailbox_);
@@ -100,6 +103,7 @@ class GangWork {
   }
 
   Assignment next_assignment() {
+    timesheet().turn_to(Activity::kStanding);
     if (join_request_.rank != 0) return link_->listen();
     const seats::Away idle;
     const Assignment assignment = mailbox_.next_assignment(stop_);
@@ -112,6 +116,7 @@ class GangWork {
   }
 
   Finished run_assembly(const Assignment& assignment) {
+    timesheet().turn_to(Activity::kSumming);
     take_memory(parts_.gang_memory.size());
     const Plan plan = files_.fetch_plan(setup_.plan);
     require_runnable(plan, [&] { return files_.fetch_inputs(setup_.plan).leaf_file; });
@@ -122,6 +127,8 @@ class GangWork {
   Finished run_task(const Assignment& assignment) {
     if (!supervisor_) start_executor();
     const Plan& plan = inputs_->plan;
+    timesheet().turn_to(assignment.resume_from ? Activity::kRestoring : Activity::kRunning,
+                        plan.run_of(assignment.task));
     const SliceRange slices = plan.units_of(assignment.task);
     // A want of room shows now, and not after the work. Only rank 0 writes the sum.
     const ScratchFile sum(parts_.disk,
@@ -132,6 +139,7 @@ class GangWork {
     supervisor_->end();
     const JobCosts costs =
         supervisor_->count_costs(samples_ ? samples_->stats() : executor_->stats());
+    timesheet().turn_to(Activity::kSumming);
     Finished finished{.serial = assignment.serial,
                       .costs = link_ ? link_->gather(costs) : std::vector{costs}};
     const auto check = [&](const File& file) {
@@ -160,6 +168,7 @@ class GangWork {
   }
 
   void start_executor() {
+    timesheet().turn_to(Activity::kFetching);
     const auto self = parts_.self();
     if (!self) throw Unavailable("it has lost its place in the cluster");
     const Plan& plan = inputs_.emplace(files_.fetch_inputs(setup_.plan, setup_.relay)).plan;

@@ -6,6 +6,7 @@
 #include "base/hang_detection/tunables.h"
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
+#include "base/timesheet.h"
 #include "schedule/eviction.h"
 #include "schedule/files/job_files.h"
 #include "schedule/link_test.h"
@@ -70,11 +71,13 @@ void Member::serve_gangs(std::stop_token stop) {
       const std::stop_callback on_stop(stop, [&] { enlistment->end.request_stop(); });
       try {
         await_last_work(work, enlistment->mailbox);
+        timesheet().join(enlistment->join_request.job);
         report_until_dismissed(enlistment, work);
       } catch (const std::exception& error) {
         spdlog::warn("job {}: leaving its gang: {}", enlistment->join_request.job, error.what());
       }
       enlistment->end.request_stop();
+      timesheet().leave();
     }
     lock.lock();
     if (newest_ == enlistment) newest_.reset();

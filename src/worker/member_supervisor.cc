@@ -8,6 +8,7 @@
 #include "base/hang_detection/watched_thread.h"
 #include "base/rest.h"
 #include "base/seats/seat.h"
+#include "base/timesheet.h"
 #include "base/version.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
@@ -32,6 +33,8 @@ void count_work(const JobCosts& before, const JobCosts& now) {
   counters.computing_seconds += std::max(0.0, (now.computing - before.computing).count());
   counters.waiting_seconds += (now.waiting - before.waiting).count();
   counters.checkpointing_seconds += (now.checkpointing - before.checkpointing).count();
+  timesheet().worked(now.flops - before.flops, now.bytes_sent - before.bytes_sent,
+                     now.checkpointing - before.checkpointing);
 }
 
 }  // namespace
@@ -95,7 +98,10 @@ void MemberSupervisor::reached(const Position& position, const ExecutionStats& s
   speed_limit_.keep(so_far.flops, stop_);
   hang_detection::beat();
   const Clock::time_point now = Clock::now();
-  if (std::exchange(is_restoring_, false)) began_at_ = saved_at_ = now;  // That added no work.
+  if (std::exchange(is_restoring_, false)) {
+    began_at_ = saved_at_ = now;  // That added no work.
+    timesheet().turn_to(Activity::kRunning);
+  }
   if (!awaited_step_ && now - sampled_at_ < kStepSampleInterval) return;
   sampled_at_ = now;
   const std::uint64_t step = step_at(position);

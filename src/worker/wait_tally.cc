@@ -49,6 +49,10 @@ std::vector<Rank> WaitTally::most_awaited(std::size_t count, Seconds ongoing) co
   return peers;
 }
 
+bool WaitTally::is_sending() const {
+  return std::ranges::any_of(sends_, [](std::uint32_t count) { return count > 0; });
+}
+
 Waits WaitTally::summary() const {
   if (seconds_ == 0) return {};
   const auto most = std::ranges::max_element(seconds_for_);

@@ -21,6 +21,7 @@ class WaitTally {
   // Before `completed` is told of the transfers that ended the wait.
   void waited(Seconds time);
 
+  bool is_sending() const;
   Waits summary() const;
   // Up to `count` peers, those that it has waited for most of late. A wait of `ongoing` is under
   // way.

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "base/counters.h"
+#include "base/timesheet.h"
 #include "base/version.h"
 #include "ledger/jobs/status.h"
 #include "ledger/nodes/full_disks.h"
@@ -138,6 +139,26 @@ HttpResponse targets_page(const NodeParts& parts) {
   return list.finish();
 }
 
+HttpResponse timesheet_page(const NodeParts& parts) {
+  JsonList list("stints", parts.disk);
+  for (const Stint& stint : timesheet().stints()) {
+    list.add(to_text({{"activity", name_of(stint.activity)},
+                      {"job", stint.job.value},
+                      {"members", stint.members},
+                      {"run", stint.run},
+                      {"began", stint.began},
+                      {"seconds", stint.seconds},
+                      {"processor_seconds", stint.processor_seconds},
+                      {"sending", stint.sending},
+                      {"awaiting_data", stint.awaiting_data},
+                      {"voting", stint.voting},
+                      {"checkpointing", stint.checkpointing},
+                      {"flops", stint.flops},
+                      {"bytes_sent", stint.bytes_sent}}));
+  }
+  return list.finish();
+}
+
 }  // namespace
 
 void serve_metrics(const NodeConfig& config, const NodeParts& parts,
@@ -154,6 +175,7 @@ void serve_metrics(const NodeConfig& config, const NodeParts& parts,
   add("/metrics", [&] { return node_page(config, parts, ledger_service); });
   add("/metrics/cluster", [&] { return cluster_page(config, parts.ledger); });
   add("/metrics/targets", [&] { return targets_page(parts); });
+  add("/v1/timesheet", [&] { return timesheet_page(parts); });
 }
 
 }  // namespace harrow

@@ -3,6 +3,7 @@
 //   /metrics          this node's own figures, without the ledger
 //   /metrics/cluster  the cluster's, read from the ledger: one node of all is to be asked
 //   /metrics/targets  the nodes, for Prometheus's service discovery, with that one marked
+//   /v1/timesheet     what this node has lately spent its time on, as JSON
 #pragma once
 
 #include "ledger/ledger_service.h"
