@@ -25,7 +25,7 @@ Each plan says which constraints to ask for if it leaves a doubt, so the coordin
 - Each job that is not instant stores its upload three times until it ends, and the accepting node writes one more copy of it.
 - A job in doubt now gives up its nodes, and waits for a planner: 1.4 to 2.6 s for six small jobs in a soak, of which planning took 0.2 to 0.8. In return its exact plan gets a full search, where it had a brief one.
 - A change of plan is never refused for its owner's share of the disks. Its files count against the next submission.
-- The source grew by about 750 lines, without tests: 475 for the change of plan, 150 for `src/prepare` and 130 for the migration. Single precision is now unused, and has yet to be deleted from the kernels.
+- The source grew by about 750 lines, without tests: 475 for the change of plan, 150 for `src/prepare` and 130 for the migration. Deleting single precision from the kernels, the executor and the scheduler then took back 260 lines. The tests that ran it went with it. The sizes that it had shaped (16 lanes, half a block for a load) stay, since wide rows and the plans of format 8 have them too.
 
 The brief search for the exact form remains at acceptance, since it decides whether rounded splits pay at all. Rough orders were considered in its place, but they can be ten times off, and the decision needs a factor of two.
 Its plan and its leaves are no longer stored, and a second, full search after a refusal is gone.

@@ -12,30 +12,14 @@
 
 namespace harrow {
 
-enum class ElementType : std::uint8_t {
-  kComplex128,
-  kFloat64,
-  kComplex64,
-  kFloat32,
-  kWideComplex,
-  kWideReal
-};
+enum class ElementType : std::uint8_t { kComplex128, kFloat64, kWideComplex, kWideReal };
 
 constexpr bool is_real(ElementType type) {
-  return type == ElementType::kFloat64 || type == ElementType::kFloat32 ||
-         type == ElementType::kWideReal;
+  return type == ElementType::kFloat64 || type == ElementType::kWideReal;
 }
 
 constexpr bool is_wide(ElementType type) {
   return type == ElementType::kWideComplex || type == ElementType::kWideReal;
-}
-
-constexpr bool is_single(ElementType type) {
-  return type == ElementType::kComplex64 || type == ElementType::kFloat32;
-}
-
-constexpr ElementType in_single(ElementType type) {
-  return is_real(type) ? ElementType::kFloat32 : ElementType::kComplex64;
 }
 
 constexpr ElementType in_double(ElementType type) {
@@ -52,7 +36,7 @@ constexpr ElementType as_plain_numbers(ElementType type) {
 }
 
 constexpr Bytes size_of(ElementType type) {
-  return (is_single(type) ? 4 : is_wide(type) ? 16 : 8) * (is_real(type) ? 1 : 2);
+  return (is_wide(type) ? 16 : 8) * (is_real(type) ? 1 : 2);
 }
 
 // In any precision.
@@ -65,8 +49,6 @@ template <class Visit>
 decltype(auto) visit_element(ElementType type, Visit&& visit) {
   HARROW_CHECK(!is_wide(type));
   if (type == ElementType::kFloat64) return visit(double());
-  if (type == ElementType::kComplex64) return visit(std::complex<float>());
-  if (type == ElementType::kFloat32) return visit(float());
   return visit(std::complex<double>());
 }
 
@@ -75,8 +57,8 @@ template <class T>
 using RealOf = decltype(std::real(T()));
 
 template <class T>
-inline constexpr ElementType kTypeOf = (sizeof(RealOf<T>) == sizeof(float) ? in_single : in_double)(
-    std::is_floating_point_v<T> ? ElementType::kFloat64 : ElementType::kComplex128);
+inline constexpr ElementType kTypeOf =
+    std::is_floating_point_v<T> ? ElementType::kFloat64 : ElementType::kComplex128;
 
 // A real type takes the real part.
 template <class To, class From>

@@ -195,18 +195,18 @@ struct LateReader : EagerSupervisor {
   int tasks_begun = 0;
 };
 
-TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunInAnotherPrecision) {
+TEST_F(ExecutorTest, ACaptureOutlivesItsRunAndARunOfTheCheck) {
   const layout::Example strip = layout::strip_example(6, 6, 2);
   Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
-  plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
+  plan.checks.runs = {Rounding::kPlain, Rounding::kPerturbed};
   std::vector<Operation>& operations = plan.program.operations;
   for (Operation& operation : operations) operation.checkpoint_after = false;
   operations[operations.size() / 2].checkpoint_after = true;
   const Problem problem(plan.network);
-  RangeTask plain = all_ranges(problem, plan)[0], single = plain;
-  single.run = 1;
+  RangeTask plain = all_ranges(problem, plan)[0], check = plain;
+  check.run = 1;
   std::vector<LateReader> members(2);
-  run_gang(problem, plan, members, {plain, single, plain});
+  run_gang(problem, plan, members, {plain, check, plain});
   const std::string expected = read_file(plain.sum_file);
 
   FileCheckpoint checkpoint;

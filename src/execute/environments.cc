@@ -33,7 +33,7 @@ void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
   std::vector<std::byte> term(layout_.chunk_elements * size);
   std::optional<std::uint64_t> chunk;
   const auto add_term = [&] {
-    if (chunk) sum.add(first_chunk_ + *chunk, type, {term.data(), part.magnitude});
+    if (chunk) sum.add(first_chunk_ + *chunk, {term.data(), part.magnitude});
     std::ranges::fill(term, std::byte());
   };
   for (std::uint64_t number = 0, count = volume(inner_); number < count; ++number) {
@@ -78,7 +78,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
       std::copy_n(sum.data, scaled.size(), part.data);
       {
         // What is negligible here may not be once it is turned back: see given_environments.h.
-        const UnderflowWatch watch(type);
+        const UnderflowWatch watch;
         rescale(type, part, layout.chunk_elements, whole);
         if (watch.underflowed()) cover_underflow(type, {&part, 1}, layout.chunk_elements, whole);
       }

@@ -158,7 +158,7 @@ class Executor::Member {
 
   void copy_invariants(const Member& source) {
     if (invariants_ == source.invariants_) return;
-    start_again(source.context_.values.element());
+    start_again();
     context_.values.copy_live_values(source.context_.values, context_.program.invariant_operations);
     invariants_ = source.invariants_;
   }
@@ -180,10 +180,9 @@ class Executor::Member {
     }
   }
 
-  void start_again(ElementType element) {
-    if (element != context_.values.element()) forget_phases();
+  void start_again() {
     invariants_.reset();
-    context_.values.start_again(element);
+    context_.values.start_again();
   }
 
   Position starting_position(const RangeTask& task) {
@@ -192,7 +191,7 @@ class Executor::Member {
     if (saved.invariant() && invariants_ == task.run) {
       return {.operation = context_.program.invariant_operations};
     }
-    start_again(element_of_run(context_.plan, task.run));
+    start_again();
     if (checkpoint) {
       check_position(task, saved);
       Restorer restorer(capture_scope(task), *checkpoint);

@@ -28,7 +28,7 @@ class EntryStream {
     const long double entry = chunk_[next_++ % kSumChunkElements].real();
     if (!dither_.checks()) return entry;
     const long double drawn = static_cast<std::int64_t>(dither_.at(next_).seed) * 0x1p-63L;
-    return entry + entry * drawn * (dither_.role == Role::kSingleCheck ? 0x1p-24L : 0x1p-53L);
+    return entry + entry * drawn * 0x1p-53L;
   }
 
  private:

@@ -205,7 +205,7 @@ Tally multiply_in_tiles(const ProductShape& shape, const double* left, const dou
   return tally_tasks<Tally>(workers, divide_up(shape.rows, rows) * across, [&](std::uint64_t tile) {
     const std::uint64_t row = tile / across * rows, column = tile % across * columns;
     supervisor.check_alive();
-    const UnderflowWatch watch(shape.element);
+    const UnderflowWatch watch;
     const Extent extent =
         multiply_matrices(shape.element, {.left = left + parts * row * shape.inner,
                                           .right = right + parts * column,

@@ -120,32 +120,6 @@ TEST_F(ExecutorTest, ASoundAnswerOfAnyPlanPassesItsAuditsOnAnyGangs) {
   EXPECT_GT(audited, 90);
 }
 
-TEST_F(ExecutorTest, AStoredPlanWithAProbeGetsAPlainAnswerAndACheckInDoubles) {
-  for (std::uint64_t seed = 3000; seed < 3010; ++seed) {
-    SCOPED_TRACE(seed);
-    Problem problem(seed);
-    Plan stored = problem.plan(1);
-    stored.checks = {
-        .goal = {.tolerance = 1e-8},
-        .assurance = Assurance::kMeasured,
-        .runs = {Rounding::kGauged, Rounding::kProbe, Rounding::kPlain, Rounding::kPerturbed},
-        .first_runs = 2,
-        .audited = true};
-    const Plan plan = decode_plan(encode_plan(stored));
-    const Path result = problem.folder.path() / "result";
-    const EmbeddedResult done = run_embedded(plan, {}, problem.leaf_file, result);
-    EXPECT_EQ(done.runs, 4u);
-    EXPECT_EQ(done.accuracy.inexactness, Inexactness::kNone);
-    EXPECT_LT(problem.error_of(done.summary, result, 1), 1e-12);
-
-    // This keeps an older node from taking the first run for an answer, or for a check.
-    const std::vector<RangeTask> tasks = all_ranges(problem, plan);
-    run_gang(problem, plan, 1, tasks);
-    const auto sums = [&](std::uint64_t range) { return SumFile{tasks[range].sum_file}; };
-    EXPECT_TRUE(assemble_result(plan, sums, result).running.unbalanced);
-  }
-}
-
 TEST_F(ExecutorTest, APlanThatBreaksARuleIsNotRunInProcess) {
   Problem problem(3000);
   Plan plan = problem.plan(1);
@@ -154,97 +128,33 @@ TEST_F(ExecutorTest, APlanThatBreaksARuleIsNotRunInProcess) {
                Corrupt);
 }
 
-// The sums of the second run, which is the same network with a factor on each leaf.
-double error_of_second_run(const Problem& problem, const Plan& plan,
-                           const std::vector<RangeTask>& tasks) {
-  const Path file = problem.folder.path() / "result";
-  const ResultSummary summary = assemble_result(
-      plan, [&](std::uint64_t range) { return SumFile{tasks[range].sum_file}; }, file);
-  double factor = 1;
-  for (std::size_t leaf = 0; leaf < problem.leaves.size(); ++leaf) factor *= leaf_factor(1, leaf);
-  return problem.error_of(summary, file, factor);
-}
-
-TEST_F(ExecutorTest, AnyPlanRunsInSinglePrecisionBetweenTwoRunsInDoubles) {
-  std::vector<double> errors;
-  for (std::uint64_t seed = 7000; seed < 7300 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Problem problem(seed);
-    const Rank size = 1 + problem.below(7);
-    Plan plan = with_smaller_pieces(problem.plan(size), problem);
-    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
-    const std::vector<RangeTask> doubles = all_ranges(problem, plan);
-    std::vector<RangeTask> singles = doubles, in_turn;
-    for (std::size_t range = 0; range < singles.size(); ++range) {
-      singles[range].run = 1;
-      singles[range].sum_file += "-single";
-      in_turn.insert(in_turn.end(), {doubles[range], singles[range], doubles[range]});
-    }
-    run_gang(problem, plan, size, in_turn);
-    expect_right(problem, plan, doubles);
-    errors.push_back(error_of_second_run(problem, plan, singles));
-  }
-  std::ranges::sort(errors);
-  // A few of these random sums cancel to a ten-thousandth of their terms.
-  EXPECT_LT(errors.back(), 1e-2);
-  EXPECT_LT(errors[errors.size() * 95 / 100], 1e-5);
-  EXPECT_GT(errors[errors.size() / 2], 1e-8);  // Which doubles would not reach.
-}
-
-TEST_F(ExecutorTest, ARunInSinglePrecisionResumesOnAGangOfAnotherSize) {
-  int resumed = 0;
-  for (std::uint64_t seed = 7300; seed < 7400 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    Problem problem(seed);
-    Plan plan = problem.plan(3);
-    plan.slices_per_range = plan.slices;
-    plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
-    std::vector<RangeTask> tasks = all_ranges(problem, plan);
-    tasks[0].run = 1;
-    std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, tasks[0]);
-    if (checkpoints.empty()) continue;
-    ++resumed;
-    std::filesystem::remove(tasks[0].sum_file);
-    tasks[0].resume_from = &checkpoints[problem.below(checkpoints.size())];
-    run_gang(problem, plan, 1 + problem.below(7), tasks);
-    EXPECT_LT(error_of_second_run(problem, plan, tasks), 1e-3);
-  }
-  EXPECT_GT(resumed, 30);
-}
-
 struct CostWatcher : EagerSupervisor {
   void reached(const Position&, const ExecutionStats& so_far) override { stats = so_far; }
 
   ExecutionStats stats;
 };
 
-TEST_F(ExecutorTest, RealNumbersAndSinglePrecisionEachHalveTheBytesSentAndCaptured) {
+TEST_F(ExecutorTest, RealNumbersHalveTheBytesSentAndCaptured) {
   const layout::Example strip = layout::strip_example(6, 6, 2);
   Plan plan = make_plan(strip.network, {.nodes = 2}, {.path = strip.path, .gang_size = 2});
-  plan.checks.runs = {Rounding::kPlain, Rounding::kSingle};
   const auto costs_in = [&](ElementType element) {
-    plan.network.element = plan.program.element = in_double(element);
+    plan.network.element = plan.program.element = element;
     plan.program.workspace_elements = needed_workspace(plan.program);
     const Problem problem(plan.network);
     std::vector<CostWatcher> watchers(2);
     watchers[0].asks = true;
     for (Operation& operation : plan.program.operations) operation.checkpoint_after = true;
-    RangeTask task = all_ranges(problem, plan)[0];
-    task.run = is_single(element) ? 1 : 0;
+    const RangeTask task = all_ranges(problem, plan)[0];
     run_gang(problem, plan, watchers, {task});
     return watchers[1].stats;
   };
   const ExecutionStats of_16 = costs_in(ElementType::kComplex128);
   const ExecutionStats real = costs_in(ElementType::kFloat64);
-  const ExecutionStats single = costs_in(ElementType::kComplex64);
-  const ExecutionStats of_4 = costs_in(ElementType::kFloat32);
   for (const auto bytes : {&ExecutionStats::bytes_sent, &ExecutionStats::checkpoint_bytes}) {
-    EXPECT_EQ(real.*bytes, single.*bytes);
-    // Each piece also has a magnitude, of the same size in every type, which differences remove.
-    EXPECT_GT(real.*bytes, of_4.*bytes);
-    EXPECT_EQ(of_16.*bytes - real.*bytes, 2 * (real.*bytes - of_4.*bytes));
+    // Each piece also has a magnitude, of the same size in either type.
+    EXPECT_GT(real.*bytes, of_16.*bytes / 2);
+    EXPECT_LT(real.*bytes, 0.7 * of_16.*bytes);
   }
-  EXPECT_EQ(single.flops, of_16.flops);
   EXPECT_EQ(real.flops, of_16.flops / 4);
 }
 

@@ -97,13 +97,7 @@ RangeSum::RangeSum(const SumLayout& layout, SliceRange range, File file)
   if (size >= kHugePageBytes && file_.size() == 0) scratch::reserve_memory(file_, size);
 }
 
-void RangeSum::add(std::uint64_t chunk, ElementType type, const Part& term) {
-  if (is_single(type)) {
-    widened_.resize(layout_.chunk_bytes());
-    Part doubles{widened_.data()};
-    convert(type, term, layout_.element, doubles, layout_.chunk_elements);
-    return add(chunk, layout_.element, doubles);
-  }
+void RangeSum::add(std::uint64_t chunk, const Part& term) {
   if (chunk == end_chunk_) start(chunk);
   hold(chunk);
   if (!changed_) unchanged_ -= held_checksum_;

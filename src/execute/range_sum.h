@@ -62,7 +62,7 @@ class RangeSum {
   std::uint64_t first_chunk() const { return first_chunk_; }
 
   // Adds to one chunk. No chunk may be skipped on first use.
-  void add(std::uint64_t chunk, ElementType type, const Part& term);
+  void add(std::uint64_t chunk, const Part& term);
 
   // Makes zeros of the chunks that have not been used, so that any may be added to.
   void start_all();
@@ -110,8 +110,7 @@ class RangeSum {
   std::uint64_t reads_ = 0;
   Checksum checksums_read_ = 0;
   std::vector<std::byte> elements_;
-  std::vector<std::byte> widened_;  // A term that came in single precision.
-  std::vector<std::byte> twin_;     // For the second addition.
+  std::vector<std::byte> twin_;  // For the second addition.
   Part part_;
 };
 

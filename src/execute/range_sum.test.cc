@@ -23,7 +23,7 @@ struct AuditedSum : testing::Test {
     const std::span bytes = std::as_writable_bytes(std::span(numbers));
     Part term{bytes.data(), normalize(ElementType::kFloat64, bytes)};
     term.magnitude.seal = imbalance;
-    sum.add(0, ElementType::kFloat64, term);
+    sum.add(0, term);
   }
 
   const Problem problem{Network{.inputs = {{0, 1}, {1}},

@@ -107,7 +107,7 @@ TEST_F(Stages, NeitherStagesNorAChangeOfGangAlterABitOfAResultOrOfItsCheck) {
   for (const Network& network : {one_product(), strip.network}) {
     Problem problem(network);
     Plan whole = with_times(make_plan(network, {.nodes = 3}, {.gang_size = 3}), {});
-    whole.checks.runs = {Rounding::kPlain, Rounding::kSingle, Rounding::kPerturbed};
+    whole.checks.runs = {Rounding::kPlain, Rounding::kPerturbed, Rounding::kLoud};
     const Plan staged = with_times(whole, Seconds{1});
     // The order of a multiply's terms depends on the gang that begins it.
     std::uint32_t last_multiply = 0;

@@ -51,7 +51,7 @@ RangeSum add_ranges(const Plan& plan, const SumLayout& layout, const SumFiles& s
     const SumFile file = sums.of_range(number);
     RangeSum sum(layout, range, File::open(file.path));
     for (auto chunk = sum.first_chunk(); chunk < layout.chunks_before(range.end); ++chunk) {
-      total->add(chunk, layout.element, sum.read(chunk));
+      total->add(chunk, sum.read(chunk));
     }
     if (file.fingerprint) sum.confirm_reads(*file.fingerprint);
     if (!sums.keeper || !sums.keeper->wants(number + 1)) continue;
@@ -126,7 +126,7 @@ bool write_tiles(const SumLayout& layout, RangeSum& total, const Magnitude& whol
       const Part& chunk = total.read(first_chunk(number) + next_chunk(i));
       std::byte* target = &tile[i * layout.chunk_bytes()];
       std::copy_n(chunk.data, layout.chunk_bytes(), target);
-      const UnderflowWatch watch(type);
+      const UnderflowWatch watch;
       rescale(type, {target, chunk.magnitude}, layout.chunk_elements, whole);
       underflowed |= watch.underflowed();
     }
@@ -204,7 +204,7 @@ ResultSummary write_result_once(const Plan& plan, const SumLayout& layout, const
     summary.largest = std::max(summary.largest, part.largest);
   });
   if (sum.fingerprint) total.confirm_reads(*sum.fingerprint);
-  if (underflowed) note_underflow(layout.element, whole);
+  if (underflowed) note_underflow(whole);
   summary.running = running_errors(whole, summary.largest);
   wide::note_unmeasured(plan, summary);
   return summary;

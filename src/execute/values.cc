@@ -45,7 +45,6 @@ Share share_shape(const Value& value, ElementType element, Rank rank, const Bloc
 
 Values::Values(const Program& program, Rank rank, const BlockMap& block_map)
     : program_(program),
-      element_(program.element),
       rank_(rank),
       block_map_(block_map),
       pool_(replicated_bytes(program) + bytes(program.workspace_elements),
@@ -63,14 +62,8 @@ std::span<std::byte> Values::workspace() const {
   return pool_.planned().subspan(replicated_bytes(program_));
 }
 
-void Values::start_again(ElementType element) {
-  HARROW_CHECK(element == program_.element || in_double(element) == program_.element);
-  shares_.clear();
-  element_ = element;
-}
-
 Share& Values::start_share(ValueId id, const Value& shape) {
-  Share& share = shares_[id] = share_shape(shape, element_, rank_, block_map_);
+  Share& share = shares_[id] = share_shape(shape, element(), rank_, block_map_);
   share.pieces.resize(share.blocks.size() * share.pieces_per_block);
   return share;
 }

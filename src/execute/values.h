@@ -51,9 +51,8 @@ class Values {
   Pool& pool() { return pool_; }
   std::span<std::byte> workspace() const;
 
-  // Of the values that are held. It is the program's, or the same in single precision.
-  ElementType element() const { return element_; }
-  Bytes bytes(std::uint64_t elements) const { return elements * size_of(element_); }
+  ElementType element() const { return program_.element; }
+  Bytes bytes(std::uint64_t elements) const { return elements * size_of(element()); }
 
   Part& replicated(ValueId value) { return replicated_[value]; }
 
@@ -74,8 +73,8 @@ class Values {
   // Its user has finished with it.
   void release(ValueId value);
 
-  // Lets every value go. The next ones have this type.
-  void start_again(ElementType element);
+  // Lets every value go.
+  void start_again() { shares_.clear(); }
 
   // After start_again(): copies the values that `other` holds before this operation.
   void copy_live_values(const Values& other, std::size_t operation);
@@ -89,7 +88,6 @@ class Values {
 
  private:
   const Program& program_;
-  ElementType element_;
   Rank rank_;
   const BlockMap& block_map_;
   Pool pool_;

@@ -117,8 +117,7 @@ void ModelGang::enter_operation() {
   } else if (position_.operation == program.operations.size()) {
     position_ = {*position_.slice + 1, program.invariant_operations};
   }
-  operation_ =
-      times_.operation(position_.operation) * work_of_run(plan_, assignment_.task / plan_.ranges());
+  operation_ = times_.operation(position_.operation);
 }
 
 bool ModelGang::complete_operation() {

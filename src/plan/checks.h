@@ -50,13 +50,11 @@ enum class Rounding {
   kPerturbed,  // To the nearest, from leaves that were changed so that every rounding differs.
   kUpward,     // These two enclose the exact value of a network without negative numbers.
   kDownward,
-  kSingle,  // Only in stored plans of older releases: in single precision. It decides nothing.
+  kSingle,  // Only in stored plans, which are never run: see migration/older_plans.h.
   // Perturbed, and from the copy of each leaf that has the run's number, if it has several: see
   // network/shifted_halves.h. Runs 1 and 2 are a pair, whose mean counts as one check, and so on.
   kShifted,
-  // The first two runs of some plans of format 7, which have a kPlain third. Neither decides
-  // anything. They are made, the second in single precision, since such a job counts on their sums.
-  kGauged,
+  kGauged,  // These two likewise.
   kProbe,
   // Perturbed thousands of times more. It shows a part of the value that the other checks' own
   // noise has shrunk away: see execute/accuracy/verdict.h.

@@ -648,8 +648,7 @@ void retime(Plan& plan, const ClusterProfile& profile) {
     } else {
       plan.prediction.time *= runs;
     }
-    plan.prediction.time = once.time + work_of_run(plan, 1) * (plan.prediction.time - once.time);
-    plan.prediction.work = (1 + (runs - 1) * work_of_run(plan, 1)) * once.work;
+    plan.prediction.work = runs * once.work;
   }
   plan.prediction.time += kJobTime;
 }

@@ -313,7 +313,7 @@ std::uint64_t needed_workspace(const Program& program, RunCosts& runs) {
     } else if (const auto* step = std::get_if<KrylovStep>(&operation.action)) {
       if (program.values[step->vector].blocked()) needed = block(step->vector);
     } else if (std::holds_alternative<Load>(operation.action)) {
-      // A Load brings a scattered block together, and may then convert it to single precision.
+      // A Load brings a scattered block together. The half is what format 8 asks of a plan.
       const ValueId loaded = result_of(operation);
       needed = (program.values[loaded].blocked() ? block(loaded) : 0) + block(loaded) / 2;
     }

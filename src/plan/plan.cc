@@ -30,17 +30,6 @@ SliceRange Plan::units_of(std::uint64_t task) const {
   return {task * units_per_task(), std::min(units(), (task + 1) * units_per_task())};
 }
 
-ElementType element_of_run(const Plan& plan, std::uint32_t run) {
-  const ElementType element = plan.program.element;
-  const Rounding rounding = plan.checks.runs.at(run);
-  return rounding == Rounding::kSingle || rounding == Rounding::kProbe ? in_single(element)
-                                                                       : element;
-}
-
-double work_of_run(const Plan& plan, std::uint32_t run) {
-  return is_single(element_of_run(plan, run)) ? kSingleRunWork : 1;
-}
-
 std::string encode_plan(const Plan& plan) {
   return kPlanVersion + encode(plan);
 }

@@ -194,12 +194,6 @@ inline Precision precision_of(const Plan& plan) {
   return is_wide(plan.program.element) ? Precision::kWide : Precision::kDouble;
 }
 
-// The type in which one of `plan.checks.runs` is computed. Its sums are doubles in any case.
-ElementType element_of_run(const Plan& plan, std::uint32_t run);
-
-// The time that one of those runs takes, as a share of the first's.
-double work_of_run(const Plan& plan, std::uint32_t run);
-
 std::string encode_plan(const Plan& plan);
 
 // Checks every reference and size, so that the executor can trust it. Throws Corrupt.

@@ -257,7 +257,6 @@ struct Program {
   // run, and holds at least what needed_workspace() asks for the other operations.
   std::uint64_t replicated_elements = 0;
   std::uint64_t workspace_elements = 0;
-  // Real or complex doubles. A run in single precision has the same places, and half fills them.
   ElementType element = ElementType::kComplex128;
   unsigned threads = 1;  // The most that work on one slice.
   // A gang of one runs up to so many slices side by side, as far as it has the threads. Each has a

@@ -52,10 +52,6 @@ inline constexpr std::uint64_t kRecordsPerProduct = 8;
 // Bounds the planner's memory of what runs cost, at 64 bytes each.
 inline constexpr std::size_t kMostKnownRuns = 4096;
 
-// What a run in single precision takes of one in doubles. Its arithmetic and its traffic are
-// halved, but not what each step and each message costs besides.
-inline constexpr double kSingleRunWork = 0.6;
-
 // After a failure, a job has this long to complete a step from its checkpoint (promise 4).
 inline constexpr Seconds kPromisedResumeTime{60};
 // Of that, what passes before a new gang forms: a paused coordinator's lease, and a new loan.

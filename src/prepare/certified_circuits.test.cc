@@ -165,7 +165,7 @@ ResultSummary run_with_fault(const Plan& plan, const Problem& problem, double fa
   Context context({plan, problem.leaf_file, nullptr, supervisor});
   context.auditing = Auditing::kLenient;
   Values& values = context.values;
-  values.start_again(plan.program.element);
+  values.start_again();
   Loader loader(context, problem.leaf_file);
   for (const Operation& operation : plan.program.operations) {
     if (const auto* load = std::get_if<Load>(&operation.action)) {

@@ -180,8 +180,6 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
       .resume_time = plan.prediction.resume_time,
       .remake_time = plan.prediction.remake_time,
       .invariant_work = WorkScale(plan).invariant(),
-      .check_work =
-          plan.checks.first_runs > 1 && !plan.has_whole_samples() ? work_of_run(plan, 1) : 1,
       .sum_bytes = task_sum_size(plan, 0),
       .result_bytes = result_file_size(plan),
       .nodes_to_resume = 1,

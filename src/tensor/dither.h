@@ -22,8 +22,7 @@ namespace harrow {
 enum class Role : std::uint8_t {
   kAnswer,
   kDoubleCheck,
-  kSingleCheck,  // Its sums over slices are in doubles, but are dithered as if they were not.
-  kEnclosure,    // It rounds in one direction, and so must do nothing but multiply and add.
+  kEnclosure,  // It rounds in one direction, and so must do nothing but multiply and add.
 };
 
 // What a check in doubles does about the small terms of its sums.
@@ -33,7 +32,7 @@ enum class SmallTerms : std::uint8_t {
 };
 
 struct Dither {
-  bool checks() const { return role == Role::kDoubleCheck || role == Role::kSingleCheck; }
+  bool checks() const { return role == Role::kDoubleCheck; }
 
   // Other random numbers, for one of several places.
   Dither at(std::uint64_t place) const {

@@ -336,23 +336,20 @@ TEST(Dither, ACheckDropsNoSmallPartOfALargeComplexProduct) {
 
 // The two halves of each sum are equal and opposite, and are rounded alike.
 TEST(Dither, ACheckSeldomCancelsToExactlyZero) {
-  for_every_kernel([](const Kernel& kernel, ElementType doubles) {
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
     Random random(1);
-    for (const Role role : {Role::kDoubleCheck, Role::kSingleCheck}) {
-      const DitherScope check(Dither{role});
-      const ElementType type = role == Role::kSingleCheck ? in_single(doubles) : doubles;
-      for (const std::uint32_t terms : {2, 64, 2000}) {
-        const std::vector<Complex> a = random_values(kernel.rows, random);
-        const std::vector<Complex> b = random_values(kernel.columns, random);
-        const auto sums = product(
-            kernel, type, terms,
-            [&](auto row, auto k) { return k == 0           ? a[row]
-                                           : k + 1 == terms ? -a[row]
-                                                            : 0; },
-            [&](auto column, auto) { return b[column]; });
-        const auto is_zero = [](Precise sum) { return sum.real() == 0; };
-        EXPECT_LE(std::ranges::count_if(sums, is_zero), sums.size() / 500) << terms;
-      }
+    const DitherScope check(Dither{Role::kDoubleCheck});
+    for (const std::uint32_t terms : {2, 64, 2000}) {
+      const std::vector<Complex> a = random_values(kernel.rows, random);
+      const std::vector<Complex> b = random_values(kernel.columns, random);
+      const auto sums = product(
+          kernel, type, terms,
+          [&](auto row, auto k) { return k == 0           ? a[row]
+                                         : k + 1 == terms ? -a[row]
+                                                          : 0; },
+          [&](auto column, auto) { return b[column]; });
+      const auto is_zero = [](Precise sum) { return sum.real() == 0; };
+      EXPECT_LE(std::ranges::count_if(sums, is_zero), sums.size() / 500) << terms;
     }
   });
 }
@@ -368,17 +365,12 @@ std::vector<Precise> tiny_products(const Kernel& kernel, ElementType type, doubl
 // The verdict lets runs that agree excuse an underflow, so the noise must far exceed what one can
 // take: in doubles a rounding to 2^-1074, of a factor whose largest is 2^200.
 TEST(Dither, ACheckPutsMoreNoiseWhereItUnderflowsThanItLoses) {
-  for (const Role role : {Role::kDoubleCheck, Role::kSingleCheck}) {
-    const bool single = role == Role::kSingleCheck;
-    const double tiny = single ? 0x1p-80 : 0x1p-900;
-    const long double least_noise = single ? 0x1p-108L : 0x1p-1180L;
-    const DitherScope check(Dither{role});
-    for_every_kernel([&](const Kernel& kernel, ElementType type) {
-      for (const Precise sum : tiny_products(kernel, single ? in_single(type) : type, tiny, tiny)) {
-        ASSERT_GE(std::abs(sum), least_noise);
-      }
-    });
-  }
+  const DitherScope check(Dither{Role::kDoubleCheck});
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    for (const Precise sum : tiny_products(kernel, type, 0x1p-900, 0x1p-900)) {
+      ASSERT_GE(std::abs(sum), 0x1p-1180L);
+    }
+  });
 }
 
 TEST(Dither, ACheckKeepsAllDigitsOfTheLeastNumberThatTheAnswerCanHold) {

@@ -20,7 +20,7 @@ Magnitude normalize(ElementType type, std::span<std::byte> values) {
   if (largest == 0) return {};
   Magnitude magnitude{.exp2 = std::ilogb(largest) - level_log2()};
   if (magnitude.exp2 != 0) {
-    const UnderflowWatch watch(type);
+    const UnderflowWatch watch;
     multiply_by(type, values, Scale<>::of_log2(-magnitude.exp2));
     const Part whole{values.data()};
     if (watch.underflowed())
@@ -28,28 +28,6 @@ Magnitude normalize(ElementType type, std::span<std::byte> values) {
   }
   set_extent(magnitude, kernels.measure(values), values.size() / size_of(type));
   return magnitude;
-}
-
-void convert(ElementType from_type, const Part& from, ElementType to_type, Part& to,
-             std::uint64_t elements) {
-  to.magnitude = levelled(from.magnitude);
-  const Scale scale = scale_for(from.magnitude, to.magnitude.exp2);
-  {
-    const UnderflowWatch watch(to_type);
-    visit_element(from_type, [&]<class From>(From) {
-      visit_element(to_type, [&]<class To>(To) {
-        hang_detection::in_portions(elements, [&](std::uint64_t first, std::uint64_t count) {
-          for (std::uint64_t i = first; i < first + count; ++i) {
-            to.as<To>()[i] =
-                cast_element<To>(Complex(from.as<From>()[i]) * scale.excess * scale.most);
-          }
-        });
-      });
-    });
-    if (watch.underflowed()) cover_underflow(to_type, {&to, 1}, elements, to.magnitude);
-  }
-  const Extent extent = simd(to_type).measure({to.data, elements * size_of(to_type)});
-  set_extent(to.magnitude, extent, elements);
 }
 
 Magnitude joined(const Magnitude& first, const Magnitude& second) {
@@ -81,7 +59,7 @@ void rescale(ElementType type, const Part& part, std::uint64_t elements, const M
 Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t elements) {
   if (parts.size() == 1) return parts.front().magnitude;
   Magnitude whole = whole_of(parts);
-  const UnderflowWatch watch(type);
+  const UnderflowWatch watch;
   for (const Part& part : parts) rescale(type, part, elements, whole);
   if (watch.underflowed()) cover_underflow(type, parts, elements, whole);
   return whole;
@@ -94,7 +72,7 @@ void add_to(ElementType type, Part& sum, const Part& term, std::uint64_t element
   const Dither dither = thread_dither().at(std::bit_cast<std::uint64_t>(sum.magnitude.largest));
   const SimdKernels& kernels = simd(as_plain_numbers(type));
   {
-    const UnderflowWatch watch(type);
+    const UnderflowWatch watch;
     const auto add = is_wide(type) ? wide::add : kernels.add;
     add({sum.data, elements * size_of(type)}, scale_for(sum.magnitude, total.exp2), term.data,
         scale_for(term.magnitude, total.exp2), dither);

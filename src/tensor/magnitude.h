@@ -3,8 +3,7 @@
 //
 // Each piece of a distributed tensor has its own, so no exponent needs agreement across a gang.
 // It is trivially copyable, and only src/tensor looks inside. It means the same for every element
-// type, but the error estimate is of doubles: in single precision only its note of underflow
-// counts.
+// type.
 #pragma once
 
 #include <bit>
@@ -69,11 +68,6 @@ struct Part {
 
 // Scales exact input values (any finite numbers, subnormal or huge) in place by a power of two.
 Magnitude normalize(ElementType type, std::span<std::byte> values);
-
-// Copies a part into another type, at any scale, and notes what is too small for that type. A real
-// type takes the real parts. The two must not overlap.
-void convert(ElementType from_type, const Part& from, ElementType to_type, Part& to,
-             std::uint64_t elements);
 
 // Brings parts of `elements` each to one exponent in place, and returns the whole's magnitude.
 Magnitude unify(ElementType type, std::span<const Part> parts, std::uint64_t elements);

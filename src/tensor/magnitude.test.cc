@@ -81,16 +81,6 @@ TEST(Magnitude, SumsAndUnifyingWorkInEveryType) {
   }
 }
 
-TEST(Magnitude, NarrowingKeepsAnyScaleAndNotesWhatItDrops) {
-  for (const double small : {1e270, 1e250}) {
-    Elements wide(kType, {1e300, small}), narrow(ElementType::kFloat32, 2);
-    Part result{narrow.at(0)};
-    convert(kType, wide.normalized(), ElementType::kFloat32, result, 2);
-    EXPECT_LT(difference({true_value(result, 0, ElementType::kFloat32)}, {1e300}), 1e-7);
-    EXPECT_EQ(relative_error(result.magnitude) > 0, small < 1e260);
-  }
-}
-
 TEST(Magnitude, SlicesThatCancelAreNoticed) {
   for (const double large : {1e8, 1e20, 1e300}) {
     Sum sum;

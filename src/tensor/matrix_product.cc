@@ -85,7 +85,7 @@ Tally multiply_on_threads(const ProductShape& shape, const MatrixProduct& whole,
   Tally tally =
       tally_tasks<Tally>(workers, segments * shape.batch * strips, [&](std::uint64_t task) {
         const std::uint64_t segment = task / strips / shape.batch;
-        const UnderflowWatch watch(type);
+        const UnderflowWatch watch;
         MatrixProduct own = whole;
         if (segment > 0) {
           own.sum = sum_of(segment);
@@ -99,7 +99,7 @@ Tally multiply_on_threads(const ProductShape& shape, const MatrixProduct& whole,
       });
   if (segments == 1) return tally;
 
-  const UnderflowWatch watch(type);
+  const UnderflowWatch watch;
   const std::span sum(static_cast<std::byte*>(whole.sum), sum_bytes);
   for (std::uint64_t segment = 1; segment < segments; ++segment) {
     simd(type).add(sum, {}, sum_of(segment), {}, dither_of(segments + segment));
@@ -129,7 +129,7 @@ Tally add_in_panels(const ProductShape& shape, const Part& left, const Part& rig
                       .dither = thread_dither()};
   Tally tally;
   {
-    const UnderflowWatch watch(type);
+    const UnderflowWatch watch;
     const Scale scale = scale_for(product, exp2);
     whole.left_scale = scale_for(left.magnitude, levelled(left.magnitude).exp2).most * scale.excess;
     whole.right_scale = scale_for(right.magnitude, levelled(right.magnitude).exp2).most;

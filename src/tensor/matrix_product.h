@@ -16,7 +16,7 @@ inline constexpr double kTimeOfWideTerm = 7.5;
 
 // In a large product, against that of complex doubles.
 constexpr double time_per_multiply_add(ElementType type) {
-  return (is_real(type) ? 0.25 : 1) * (is_single(type) ? 0.5 : is_wide(type) ? kTimeOfWideTerm : 1);
+  return (is_real(type) ? 0.25 : 1) * (is_wide(type) ? kTimeOfWideTerm : 1);
 }
 
 struct ProductShape {

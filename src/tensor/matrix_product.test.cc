@@ -46,9 +46,7 @@ TEST(MatrixProduct, SumsOfProductsMatchANaiveContraction) {
       const Reference product = contract(left.reference, right.reference, result);
       for (std::size_t i = 0; i < expected.size(); ++i) expected[i] += product.values[i];
     }
-    ASSERT_LT(difference(true_values({&sum, 1}, expected.size(), type), expected),
-              tolerance_in(type, 1e-13))
-        << trial;
+    ASSERT_LT(difference(true_values({&sum, 1}, expected.size(), type), expected), 1e-13) << trial;
     ASSERT_LT(relative_error(sum.magnitude), 1e-13) << trial;
   }
 }

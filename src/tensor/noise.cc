@@ -40,12 +40,6 @@ float lost_after(const Magnitude& loser, const Magnitude& other, double gain) {
   return loser.lost_log2 + std::max<float>(std::log2(growth), other.lost_log2);
 }
 
-void flush_to_zero([[maybe_unused]] bool on) {
-#ifdef __x86_64__
-  _MM_SET_FLUSH_ZERO_MODE(on ? _MM_FLUSH_ZERO_ON : _MM_FLUSH_ZERO_OFF);
-#endif
-}
-
 }  // namespace
 
 StepGains StepGains::from(const ProductShape& shape, const Norms& norms, bool underflowed) {
@@ -67,8 +61,7 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
                    .roundings = input.roundings + operand.roundings + 1,
                    .lost_log2 = std::max(lost_after(input, operand, gains.average),
                                          lost_after(operand, input, input.rms))};
-  if (gains.underflowed && input.largest > 0 && operand.largest > 0)
-    note_underflow(gains.element, result);
+  if (gains.underflowed && input.largest > 0 && operand.largest > 0) note_underflow(result);
   if (input.rms == 0 || operand.rms == 0) {
     const double operand_noise = operand.rms == 0 ? double{operand.noise} : 0;
     result.noise = input.noise * gains.average + (input.rms + input.noise) * operand_noise;
@@ -95,16 +88,16 @@ void note_rounding(Magnitude& magnitude, double terms, ElementType type) {
   magnitude.fresh_noise = in_quadrature(magnitude.fresh_noise, rounding_of(type) * terms);
 }
 
-void note_underflow(ElementType type, Magnitude& magnitude) {
-  magnitude.lost_log2 = std::max(magnitude.lost_log2, range_of(type).lost_log2);
+void note_underflow(Magnitude& magnitude) {
+  magnitude.lost_log2 = std::max(magnitude.lost_log2, kRange.lost_log2);
 }
 
 void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_t elements,
                      Magnitude& magnitude, std::int64_t gain_log2) {
-  note_underflow(type, magnitude);
+  note_underflow(magnitude);
   Dither dither = thread_dither();
   if (!dither.checks()) return;
-  const double floor = range_of(type).floor * power_of_two(gain_log2);
+  const double floor = kRange.floor * power_of_two(gain_log2);
   for (const Part& part : parts) {
     dither = dither.at(0);
     simd(as_plain_numbers(type)).add_floor({part.data, elements * size_of(type)}, floor, dither);
@@ -123,13 +116,8 @@ bool take_underflow_flag() {
 #endif
 }
 
-UnderflowWatch::UnderflowWatch(ElementType type) : flushes_(is_single(type)) {
+UnderflowWatch::UnderflowWatch() {
   if (underflowed()) std::feclearexcept(FE_UNDERFLOW);
-  if (flushes_) flush_to_zero(true);
-}
-
-UnderflowWatch::~UnderflowWatch() {
-  if (flushes_) flush_to_zero(false);
 }
 
 bool UnderflowWatch::underflowed() const {

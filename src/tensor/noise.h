@@ -50,7 +50,7 @@ Magnitude after_step(const Magnitude& input, const Magnitude& operand, const Ste
 void note_rounding(Magnitude& magnitude, double terms, ElementType type = ElementType::kComplex128);
 
 // Notes that elements stored with this magnitude's exponent have lost digits to underflow.
-void note_underflow(ElementType type, Magnitude& magnitude);
+void note_underflow(Magnitude& magnitude);
 
 // Notes it of these parts, which have just been written, of `elements` each and with one magnitude.
 // In a check it also adds noise to them, to stand for what they may have lost: see dither.h. A loss
@@ -62,19 +62,14 @@ void cover_underflow(ElementType type, std::span<const Part> parts, std::uint64_
 // watch will no longer say so.
 bool take_underflow_flag();
 
-// Watches this thread's arithmetic for as long as it lives. In single precision it also flushes
-// what underflows to zero: that is common there, and subnormal numbers are a hundred times slower.
+// Watches this thread's arithmetic for as long as it lives.
 class UnderflowWatch {
  public:
-  explicit UnderflowWatch(ElementType type);
+  UnderflowWatch();
   UnderflowWatch(const UnderflowWatch&) = delete;
   UnderflowWatch& operator=(const UnderflowWatch&) = delete;
-  ~UnderflowWatch();
 
   bool underflowed() const;
-
- private:
-  bool flushes_;
 };
 
 }  // namespace harrow

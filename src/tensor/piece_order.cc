@@ -19,8 +19,8 @@ class PieceOrders {
   PieceOrders(const RunShape& writer, const RunShape& reader)
       : writer_(writer),
         reader_(reader),
-        writing_(RunPlan::of(writer, 1)),
-        reading_(RunPlan::of(reader, 1)),
+        writing_(RunPlan(writer, 1)),
+        reading_(RunPlan(reader, 1)),
         before_(Layout::dense(writer.input, writer.input_part_modes)) {
     const std::vector<PassPlan>& passes = writing_.passes();
     for (std::size_t i = 0; i + 2 < passes.size(); ++i)

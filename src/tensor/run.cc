@@ -76,12 +76,12 @@ Run::Compiled::Compiled(const RunShape& shape)
 RunCost run_cost(const RunShape& shape, unsigned threads) {
   hang_detection::tick();
   if (is_wide(shape.element)) return wide::run_cost(shape, threads);
-  return RunPlan::of(shape, threads).cost();
+  return RunPlan(shape, threads).cost();
 }
 
 double busy_threads(const RunShape& shape, unsigned threads) {
   if (is_wide(shape.element)) return wide::busy_threads(shape, threads);
-  const RunPlan plan = RunPlan::of(shape, threads);
+  const RunPlan plan(shape, threads);
   double work = 0, time = 0;
   for (const PassPlan& pass : plan.passes()) {
     work += pass.multiply_adds;
@@ -97,7 +97,7 @@ Run::Run(const RunShape& shape, unsigned threads, std::vector<Stop>* stops)
     wide::compile(shape, threads, *compiled_);
     return;
   }
-  const RunPlan plan = RunPlan::of(shape, threads);
+  const RunPlan plan(shape, threads);
   Compiled& run = *compiled_;
   run.second_buffer = plan.second_buffer();
   run.scratch = plan.scratch();

@@ -38,8 +38,7 @@ struct RunShape {
 
 struct RunCost {
   // Everything that executing needs: tiles, staging, intermediates. At most twice the largest
-  // tensor of the run, plus a bounded amount for each thread. In elements of the run's type. A run
-  // in single precision never needs more bytes than the same run in doubles.
+  // tensor of the run, plus a bounded amount for each thread. In elements of the run's type.
   std::uint64_t workspace_elements = 0;
   double multiply_adds = 0;
   // The time on one core, counted as multiply-adds of complex doubles at zgemm's speed, whatever

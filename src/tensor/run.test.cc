@@ -50,16 +50,10 @@ class RandomRun {
 
     const std::vector<Precise> values = true_values(output, elements, type_);
     const double error = difference(values, expected_.values);
-    ASSERT_LT(error, tolerance_in(type_, 1e-11));
+    ASSERT_LT(error, 1e-11);
     expect_extent(output[0].magnitude, values);
-    if (is_single(type_)) {
-      RunShape twice = shape_;
-      twice.element = in_double(type_);
-      ASSERT_LE(needed, 2 * run_cost(twice, threads).workspace_elements);
-    } else {
-      ASSERT_LT(relative_error(output[0].magnitude), 1e-11);
-      ASSERT_LE(error, 30 * relative_error(output[0].magnitude));
-    }
+    ASSERT_LT(relative_error(output[0].magnitude), 1e-11);
+    ASSERT_LE(error, 30 * relative_error(output[0].magnitude));
     ASSERT_TRUE(std::isnan(stored_value(type_, memory.at(0), shift + needed).real()))
         << "wrote beyond the workspace";
     ASSERT_LT(run.table_bytes(), 256 * KiB);
@@ -225,7 +219,7 @@ double log2_after_scaling_steps(ElementType type, std::uint32_t spectators, int 
   }
   WholeRun run(shape, tensors);
   const Part result = run.execute();
-  if (!is_single(type) && factor > 1e-150) {  // Beyond this the estimate cannot rule out underflow.
+  if (factor > 1e-150) {  // Beyond this the estimate cannot rule out underflow.
     EXPECT_LT(relative_error(result.magnitude), 1e-13);
   }
   return std::log2(stored_value(type, result.data, spectators).real()) + result.magnitude.exp2;
@@ -235,18 +229,17 @@ TEST(Run, ManyStepsNeitherOverflowNorUnderflow) {
   for (const ElementType type : kAllTypes) {
     for (const std::uint32_t spectators : {2, 512}) {
       for (const double factor : {1e300, 1e30, 1.99, 1e-3, 1e-20, 1e-40, 1e-200}) {
-        if (is_single(type) && std::abs(std::log10(factor)) > 35) continue;
         EXPECT_NEAR(log2_after_scaling_steps(type, spectators, 100, factor),
-                    100 * std::log2(factor), is_single(type) ? 1e-4 : 1e-9);
+                    100 * std::log2(factor), 1e-9);
       }
     }
   }
 }
 
-TEST(Run, TermsThatAllLineUpDoNotOverflowSinglePrecision) {
-  constexpr int kSteps = 200;
+TEST(Run, TermsThatAllLineUpDoNotOverflow) {
+  constexpr int kSteps = 400;
   Modes modes{{0, 16}, {1, 64}};
-  RunShape shape{.input = modes, .element = ElementType::kFloat32};
+  RunShape shape{.input = modes, .element = ElementType::kFloat64};
   std::vector<std::vector<Complex>> tensors{std::vector<Complex>(volume(modes), 1.5)};
   for (std::uint32_t step = 0; step < kSteps; ++step) {
     const Mode summed = std::exchange(modes[0], {step + 2, 16});
@@ -256,26 +249,7 @@ TEST(Run, TermsThatAllLineUpDoNotOverflowSinglePrecision) {
   shape.output = modes;
   WholeRun run(shape, tensors);
   EXPECT_LT(difference({true_value(run.execute(), 0, shape.element)}, {1.5L * powl(30, kSteps)}),
-            1e-4);
-}
-
-// One half of the tensor falls far below the other, and then overtakes it.
-TEST(Run, SinglePrecisionSaysWhenItsRangeWasLacking) {
-  const auto error_after = [](std::uint32_t spectators, int steps) {
-    const Mode half{0, 2}, spectator{1, spectators};
-    RunShape shape{
-        .input = {half, spectator}, .output = {half, spectator}, .element = ElementType::kFloat32};
-    std::vector<std::vector<Complex>> tensors{std::vector<Complex>(2 * spectators, 1)};
-    for (int i = 0; i < 2 * steps; ++i) {
-      shape.steps.push_back(dense_step({half}, {}));
-      tensors.push_back(i < steps ? std::vector<Complex>{1, 0.1} : std::vector<Complex>{0.1, 1});
-    }
-    return relative_error(WholeRun(shape, tensors).execute().magnitude);
-  };
-  for (const std::uint32_t spectators : {2, 512}) {
-    EXPECT_LT(error_after(spectators, 6), 1e-10);
-    EXPECT_EQ(error_after(spectators, 60), 1);
-  }
+            1e-12);
 }
 
 TEST(Run, ALongInnerProductIsSharedAmongThreads) {
@@ -306,8 +280,7 @@ TEST(Run, ThreadsChangeNoBitOfARunThatIsCutForOne) {
       std::vector<std::vector<Complex>> tensors{random_values(volume(shape.input), random)};
       for (const RunStep& step : steps)
         tensors.push_back(random_values(volume(step.operand), random));
-      const DitherScope check(
-          Dither{.role = is_single(type) ? Role::kSingleCheck : Role::kDoubleCheck});
+      const DitherScope check(Dither{.role = Role::kDoubleCheck});
       WholeRun alone(shape, tensors, 1), shared(shape, tensors, 12);
       EXPECT_GT(busy_threads(shape, 12), 2);
       const Part expected = alone.execute(), found = shared.execute();

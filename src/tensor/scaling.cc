@@ -46,10 +46,9 @@ Magnitude levelled(const Magnitude& magnitude) {
 
 void keep_in_range(ElementType type, std::span<Part> parts, std::uint64_t elements) {
   const double largest = parts.front().magnitude.largest;
-  const Range range = range_of(type);
-  if (largest == 0 || (largest > range.least_kept && largest < range.most_kept)) return;
+  if (largest == 0 || (largest > kRange.least_kept && largest < kRange.most_kept)) return;
   Magnitude level = levelled(parts.front().magnitude);
-  const UnderflowWatch watch(type);
+  const UnderflowWatch watch;
   for (Part& part : parts) rescale(type, part, elements, level);
   if (watch.underflowed()) cover_underflow(type, parts, elements, level);
   for (Part& part : parts) part.magnitude = level;

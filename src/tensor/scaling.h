@@ -66,7 +66,7 @@ inline auto claim(const Magnitude& magnitude) {
                     magnitude.exp2);
 }
 
-// What the exponents of a precision leave room for.
+// What the exponents of doubles leave room for.
 struct Range {
   std::int64_t least_exp2;  // Of a normal number.
   // The largest stored element of a part stays between these. So the power of two that levels it is
@@ -77,10 +77,7 @@ struct Range {
   double floor;     // The least noise that a check adds where it underflows: more than any loss.
 };
 
-constexpr Range range_of(ElementType type) {
-  return is_single(type) ? Range{-126, 0x1p-24, 0x1p24, -100, 0x1p-30, 0x1p-90}
-                         : Range{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250, 0x1p-960};
-}
+inline constexpr Range kRange{-1022, 0x1p-450, 0x1p450, -1022, 0x1p-250, 0x1p-960};
 
 // Levels what a step wrote, in the rare case that it is outside the range that is kept. The parts
 // have one magnitude, before and after, and `elements` each.

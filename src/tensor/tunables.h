@@ -59,7 +59,7 @@ inline constexpr std::uint64_t kMostTileExtent = 512;
 inline constexpr std::size_t kStepsPerPass = 64;
 
 // The steps of a pass before its last may enlarge a tile's norm by at most this power of two, so
-// that its squares cannot overflow in single precision.
+// that its squares cannot overflow.
 inline constexpr double kMostGrowthLog2 = 32;
 
 // A check in doubles keeps a tensor's largest element at this power of two, and not at 1. The noise
@@ -104,8 +104,8 @@ inline constexpr double kLeastMixing = 0.125;
 inline constexpr std::uint64_t kLeastRowsForThree = 64, kLeastColumnsForThree = 4;
 inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree = 128;
 
-// A plain sum can drop small terms, by half a last place each, and a check in single precision
-// cannot see that. So the answer adds at most kPlainTerms plainly, unless all but that many of its
+// A plain sum can drop small terms, by half a last place each.
+// So the answer adds at most kPlainTerms plainly, unless all but that many of its
 // terms are within 2^24 of the largest: unless each factor has few numbers that are kLopsided times
 // smaller than its largest. A check in doubles must drop nothing, and allows no such number. Its
 // ratio keeps each term 2^7 last places of a sum of kMostTileExtent, so that a gauge of 1/64

@@ -137,8 +137,7 @@ void MemberSupervisor::move_to(const Position& position, double share_of_next) {
     now.work += share_of_next * work_.of(position.operation, position.operation + 1);
   }
   now.work = std::max(now.work, headway_.work);
-  work_run_ +=
-      work_of_run(plan_, plan_.run_of(task_)) * (now.work - std::exchange(headway_, now).work);
+  work_run_ += now.work - std::exchange(headway_, now).work;
 }
 
 void MemberSupervisor::report_headway(const ExecutionStats& so_far) {

@@ -51,8 +51,6 @@ Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
 Magnitude magnitude_to_collect(const Context& context, const Part& part, std::uint64_t elements) {
   Magnitude magnitude = part.magnitude;
   magnitude.seal = is_guarded(context) ? imbalance_of(context, part, elements) : Seal();
-  // A node of format 7 may add up this job. It makes no use of such a run if that is unbalanced.
-  if (context.plan.checks.runs[context.run] == Rounding::kGauged) magnitude.seal = Seal(1);
   return magnitude;
 }
 

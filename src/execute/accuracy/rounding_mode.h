@@ -12,8 +12,6 @@ namespace harrow {
 
 constexpr Role role_of(Rounding rounding) {
   if (rounding == Rounding::kPlain) return Role::kAnswer;
-  if (rounding == Rounding::kSingle || rounding == Rounding::kProbe) return Role::kSingleCheck;
-  if (rounding == Rounding::kGauged) return Role::kDoubleCheck;
   return is_perturbed(rounding) ? Role::kDoubleCheck : Role::kEnclosure;
 }
 

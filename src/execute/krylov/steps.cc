@@ -150,7 +150,7 @@ void add_output(RangeSum& sum, std::uint64_t chunk, const State& state,
              .noise = noise,
              .amplification = state.is_amplified ? UINT32_MAX : 0}};
   set_extent(part.magnitude, extent, 1);
-  sum.add(chunk, ElementType::kComplex128, part);
+  sum.add(chunk, part);
 }
 
 }  // namespace

@@ -66,7 +66,7 @@ void add_to_sum(Context& context, const SumLayout& layout, RangeSum& sum, std::u
                 const Part& term, std::uint64_t elements) {
   const Magnitude magnitude = magnitude_to_collect(context, term, elements);
   for (std::uint64_t done = 0; done < elements; done += layout.chunk_elements) {
-    sum.add(chunk++, context.values.element(), {term.data + context.values.bytes(done), magnitude});
+    sum.add(chunk++, {term.data + context.values.bytes(done), magnitude});
     context.supervisor.check_alive();
   }
   if (layout.audited && magnitude_to_collect(context, term, elements) != magnitude) fail_memory();

@@ -312,7 +312,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
                                 .at(slice_start.offset));
   constexpr int kShiftStep = 64;  // No sum has 2^64 terms.
   int shift = 0;
-  const UnderflowWatch watch(context_.program.element);
+  const UnderflowWatch watch;
   const auto copy_quickly = [&] {
     const LentArray* lent = reader_.lent(load.leaf);
     return copy_small(reader_, load.leaf, map, value.modes, targets) ||
@@ -349,7 +349,6 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
       piece.update(part);
     }
   }
-  if (is_single(values.element())) convert_to_single(load.result);
 }
 
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
@@ -362,33 +361,6 @@ void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run
   const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
   part.magnitude.exp2 += unperturbed.exp2;
   part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);
-}
-
-// Leaves are read as doubles in any run, since only then is their scale known. The pool has the
-// room, because it is sized for doubles.
-void Loader::convert_to_single(ValueId id) {
-  Values& values = context_.values;
-  const Value& value = context_.program.values[id];
-  const std::uint64_t elements = volume(value.modes);
-  const auto converted = [&](const Part& doubles, std::byte* place) {
-    Part singles{place};
-    convert(context_.program.element, doubles, values.element(), singles, elements);
-    return singles;
-  };
-  std::byte* staging = values.workspace().data();
-  if (!value.blocked()) {
-    Part& part = values.replicated(id);
-    part.magnitude = converted(part, staging).magnitude;
-    hang_detection::copy_ticking(staging, values.bytes(elements), part.data);
-    return;
-  }
-  Share& share = values.share(id);
-  for (Piece& piece : share.pieces) {
-    const Part singles = converted(piece.contiguous(staging), staging + 2 * share.piece_bytes);
-    piece = {};
-    piece.elements = values.pool().allocate(share.piece_bytes);
-    piece.update(singles);
-  }
 }
 
 }  // namespace harrow

@@ -25,7 +25,6 @@ class Loader {
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
   void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
                      const LeafPlace& place) const;
-  void convert_to_single(ValueId id);
 
   Context& context_;
   SampleReader reader_;

@@ -16,11 +16,6 @@
 namespace harrow {
 namespace {
 
-RunShape in_type(RunShape shape, ElementType element) {
-  shape.element = element;
-  return shape;
-}
-
 RunCost cost_of(const Program& program, const Phase& phase, const RunShape& shape) {
   const SectorPhase* sectors = program.sectors_of(phase.result);
   return sectors ? sectors->cost : run_cost(shape, program.threads_per_run(phase));
@@ -58,8 +53,7 @@ Run compile(const Context& context, const Phase& phase, const RunShape& shape,
 }  // namespace
 
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase)
-    : CompiledPhase(context, phase,
-                    in_type(run_shape(context.program, phase), context.values.element())) {}
+    : CompiledPhase(context, phase, run_shape(context.program, phase)) {}
 
 // Runs are compiled for the plan's threads, since that is what the workspace was sized for.
 CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShape& shape)

@@ -72,7 +72,7 @@ struct JobShape {
   Seconds resume_time{};      // Predicted, for a gang of usual_nodes().
   Seconds remake_time{};      // The part of that which computes snapshots again.
   double invariant_work = 0;  // As a share of one run: see plan/work_scale.h.
-  double check_work = 1;      // Of the second run, against each other: less in single precision.
+  double unused = 1;          // It keeps the place of a field of format 8.
   // Of the disks' free room, the most that its sums take. 0 if the ledger holds them.
   double share_of_disks = 0;
   Rooms rooms = Rooms();
@@ -96,9 +96,7 @@ struct JobShape {
   std::uint64_t tasks() const { return ranges() * runs; }
   std::uint64_t steps() const;  // It stops at 2^62, which no job reaches.
 
-  // In runs of doubles.
-  double work_of_run(std::uint64_t run) const { return run == 1 ? check_work : 1; }
-  double work_of_runs() const { return runs - 1 + check_work; }
+  double work_of_runs() const { return runs; }  // Work is counted in runs.
 
   // The shape once so many runs have been added, because the first ones left the accuracy in doubt.
   JobShape with_further_runs(std::uint32_t further) const;

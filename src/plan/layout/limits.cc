@@ -84,7 +84,7 @@ Limits limits_for(const Problem& problem, Rank gang_size, double block, double k
       .pieces = problem.widest / kSmallPieceElements,
       .spare = std::min(problem.widest, spare_elements(problem, gang_size)),
       .kept = kept,
-      .lanes = static_cast<unsigned>(kRowBytes / size_of(in_single(problem.network.element))),
+      .lanes = static_cast<unsigned>(2 * kRowBytes / size_of(in_double(problem.network.element))),
       .threads = problem.profile.threads,
       .valleys = valleys_for(problem)};
   if (const double threads = gang_size * problem.profile.threads; threads > 1) {

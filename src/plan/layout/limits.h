@@ -19,7 +19,7 @@ struct Limits {
   double pieces = 0;       // In one exchange, over the whole gang.
   double spare = 0;        // Over the whole gang: memory that may be spent to save traffic.
   double kept = 0;         // Of all the slice-invariant values that are kept.
-  unsigned lanes = 1;      // Of a row in single precision, which has the most.
+  unsigned lanes = 1;      // Of a wide row, of two cache lines.
   unsigned threads = 1;    // That work on one slice.
   unsigned ways = 1;       // That the search for phases remembers to each place.
   // Where phases stop because the tensor is narrow: nowhere, now and then, often enough for every

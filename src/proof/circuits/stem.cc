@@ -112,7 +112,7 @@ class Walk {
 
   bool follow(const Phase& phase) {
     const RunShape shape = run_shape(program_, phase);
-    const RunPlan passes = RunPlan::of(shape, program_.threads_per_run(phase));
+    const RunPlan passes(shape, program_.threads_per_run(phase));
     const Value& input = program_.values[phase.input];
     Modes modes = followed_by(input.block_modes, input.modes);
     std::size_t done = 0;

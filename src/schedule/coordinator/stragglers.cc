@@ -102,21 +102,15 @@ void Stragglers::log_slow_members(const Gang& gang) const {
                gang.step, slow);
 }
 
-// A pace is a gang's time for a step. It is scaled to a run in double precision, so that no gang
-// seems to lag merely because another runs in single precision.
+// A pace is a gang's time for a step.
 void Stragglers::note_pace(Gang& gang) {
   if (gang.last_step <= gang.first_step) return;
-  gang.last_pace =
-      (job_.now - gang.assigned_at) / (gang.last_step - gang.first_step) / work_of_run(gang);
+  gang.last_pace = (job_.now - gang.assigned_at) / (gang.last_step - gang.first_step);
   paces_.push_back(gang.last_pace);
   if (paces_.size() > kPacesKept) paces_.pop_front();
   std::vector<Seconds> sorted(paces_.begin(), paces_.end());
   std::ranges::sort(sorted);
   usual_pace_ = sorted[(sorted.size() - 1) / 2];
-}
-
-double Stragglers::work_of_run(const Gang& gang) const {
-  return job_.shape.work_of_run(gang.assignment.task / job_.shape.ranges());
 }
 
 // Unless a second reader of its checkpoint could make it later still. One member is hardly enough
@@ -136,13 +130,11 @@ bool Stragglers::worth_duplicating(const Gang& gang, Seconds pace) const {
   if (paces_.empty()) return false;
   const Seconds spent =
       gang.members.front().heard_at - gang.assigned_at;  // On the steps we know of.
-  const Seconds usual = usual_pace_ * work_of_run(gang);
   const std::uint64_t credited = std::min(
       gang.last_step, std::max(gang.step, job_.shape.invariant_steps) + job_.shape.slice_steps);
-  if (spent < kLeastLag * usual * (credited - gang.first_step) + kRegroupTime) return false;
+  if (spent < kLeastLag * usual_pace_ * (credited - gang.first_step) + kRegroupTime) return false;
 
-  const Seconds afresh =
-      pace * work_of_run(gang) * (gang.last_step - saved_.saved_step(gang.assignment.task));
+  const Seconds afresh = pace * (gang.last_step - saved_.saved_step(gang.assignment.task));
   const double done = std::max<std::uint64_t>(gang.step - gang.first_step, 1);
   const Seconds left = spent * ((gang.last_step - gang.step) / done);
   return left > kNoticeable * afresh + kRegroupTime;

@@ -26,7 +26,6 @@ class Stragglers {
   bool worth_changing_to(const Gang& gang, const std::vector<MemberCapacity>& capacities) const;
   std::uint64_t invariant_steps_at_stake(const Gang& gang) const;
   void log_slow_members(const Gang& gang) const;
-  double work_of_run(const Gang& gang) const;
   bool worth_duplicating(const Gang& gang, Seconds pace) const;
 
   const CoordinatedJob& job_;

@@ -38,14 +38,14 @@ Headway Tally::done() const {
   const JobShape& shape = job_.shape;
   const Headway invariants{0, static_cast<double>(shape.invariant_steps), shape.invariant_work};
   Headway total;
-  const auto count = [&](std::uint64_t run, double steps, double work) {
+  const auto count = [&](double steps, double work) {
     total.steps += steps;
-    total.work += shape.work_of_run(run) * work;
+    total.work += work;
   };
   std::map<std::uint64_t, Headway> invariants_done;
   for (const auto& [run, its] : runs_) {
     if (its.has_invariants) invariants_done[run] = invariants;
-    count(run, its.slices * shape.slice_steps, its.slices * (1 - invariants.work) / shape.slices);
+    count(its.slices * shape.slice_steps, its.slices * (1 - invariants.work) / shape.slices);
   }
   for (const auto& [epoch, gang] : job_.gangs) {
     if (!gang.has_task() || gang.duplicate) continue;
@@ -54,9 +54,9 @@ Headway Tally::done() const {
     Headway& most = invariants_done[run];
     most.steps = std::clamp(own.steps, most.steps, invariants.steps);
     most.work = std::clamp(own.work, most.work, invariants.work);
-    count(run, std::fdim(own.steps, invariants.steps), std::fdim(own.work, invariants.work));
+    count(std::fdim(own.steps, invariants.steps), std::fdim(own.work, invariants.work));
   }
-  for (const auto& [run, most] : invariants_done) count(run, most.steps, most.work);
+  for (const auto& [run, most] : invariants_done) count(most.steps, most.work);
   return total;
 }
 

@@ -255,10 +255,9 @@ void Members::compute(Gang& gang, Enlistment& leader) {
                           (gang.members.size() > 1 ? world_.network_slowness : 1) * world_.overload;
   const double steps =
       nature.steps_per_node_second * work_on_blocks(gang) * kStride.count() / slowness;
-  const double in_run = steps / shape.work_of_run(task / shape.ranges());
   const double invariants_left = std::fdim(shape.invariant_steps, gang.step);
   const double saving = 1 - 1 / nature.invariant_speed;  // Of the time of an invariant step.
-  gang.step += in_run + saving * std::min(in_run * nature.invariant_speed, invariants_left);
+  gang.step += steps + saving * std::min(steps * nature.invariant_speed, invariants_left);
   leader.report.costs.work +=
       steps * shape.runs / (shape.steps() - saving * shape.invariant_steps * shape.runs);
   leader.report.step = std::min<double>(gang.step, last_step_of(shape, task) - 1);

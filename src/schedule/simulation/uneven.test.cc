@@ -291,26 +291,14 @@ TEST_F(Uneven, AMemberThatIsSlowToReadALargeCheckpointIsLeftInTime) {
   EXPECT_GT(status().gangs.at(0).checkpoint_step, late.checkpoint_step);
 }
 
-TEST_F(Uneven, ARunInDoublesIsNotTakenToLagBesideOneInSinglePrecision) {
-  start({.nodes = 7},
-        {.slices = 40, .slices_per_range = 40, .slice_steps = 50, .runs = 2, .check_work = 0.25});
-  watch(Seconds{100});
-  ASSERT_EQ(status().progress.slices_done, 20u);  // Only one of the two runs has finished.
-  const double of_answer = static_cast<double>(status().progress.steps_done) / 2000 - 1;
-  EXPECT_NEAR(status().progress.fraction_done, (0.25 + of_answer) / 1.25, 1e-9);
-  watch(kForEver);
-  EXPECT_FALSE(duplicated_);
-}
-
-// A gang of five runs the answer, and then its check, which is half the work.
+// A gang of five runs the answer, and then its check.
 TEST_F(Uneven, ANodeThatIsLeftOverNeverDelaysTheCheckOfAnAnswer) {
   for (const std::uint64_t steps : {200, 400, 800, 8000}) {
     const JobShape shape{.slice_steps = steps,
                          .runs = 2,
                          .min_nodes = 1,
                          .gang_size = 5,
-                         .work = Seconds(1.5 * steps / 10),
-                         .check_work = 0.5};
+                         .work = Seconds(2.0 * steps / 10)};
     const auto time_on = [&](std::size_t nodes) {
       start({.nodes = nodes}, shape);
       return watch(kForEver);

@@ -21,7 +21,7 @@ void bring_to_one(WideTensor& tensor) {
   const int shift = largest == 0 ? 0 : std::ilogb(largest);
   if (shift == 0) return;
   const Scale scale = Scale<>::of_log2(-shift);
-  const UnderflowWatch watch(ElementType::kComplex128);
+  const UnderflowWatch watch;
   for (auto& [high, low] : tensor.numbers) {
     high = high * scale.excess * scale.most;
     low = low * scale.excess * scale.most;
@@ -66,7 +66,7 @@ WideTensor WideTensor::of(const Layout& layout, std::span<const Part> parts) {
   std::vector<Complex> elements(volume(layout.modes));
   const Source source{parts, whole_of(parts).exp2};
   const Loops loops = loops_over(layout.modes, {&layout});
-  const UnderflowWatch watch(ElementType::kComplex128);
+  const UnderflowWatch watch;
   Odometer at(loops);
   for (Complex& element : elements) {
     element = source.at<Complex>(at[0]);
@@ -98,7 +98,7 @@ WideTensor WideTensor::absorbing(const WideTensor& operand, const RunStep& step,
                                   {result.numbers.data()}};
   bool underflowed = false;
   {
-    const UnderflowWatch watch(ElementType::kComplex128);
+    const UnderflowWatch watch;
     underflowed =
         product.compute({{&tensors[0], 1}, {&tensors[1], 1}, {&tensors[2], 1}}, 0, 1, scratch.get())
             .underflowed;

@@ -91,7 +91,6 @@ GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, 
   spec.stretches = like.stretches;
   spec.row_bytes = like.form.lines * kRowBytes;
   spec.vector_bytes = simd().vector_width * sizeof(double);
-  spec.single = is_single(factors);
   spec.multiplications = is_real(factors) ? kOne : like.shared ? kThree : kFour;
   lifted_.spec = spec;
 }
@@ -99,7 +98,7 @@ GeneratedProduct::GeneratedProduct(ElementType factors, const RowProduct& like, 
 void GeneratedProduct::multiply_lifted(const RowProduct& product) {
   KernelSpec& spec = lifted_.spec;
   if (!lifted_.kernel) {
-    HARROW_CHECK(spec.stretches == 1 && !spec.single && spec.inner <= kMostTileExtent);
+    HARROW_CHECK(spec.stretches == 1 && spec.inner <= kMostTileExtent);
     const bool in_pairs = product.dither.turned && spec.multiplications != Multiplications::kOne;
     spec.lifting = in_pairs ? Lifting::kInPairs : Lifting::kSingly;
   }

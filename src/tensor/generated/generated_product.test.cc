@@ -174,7 +174,7 @@ TEST(GeneratedProduct, CarefulSumsAreTheSameInItsForm) {
   with_every_instruction_set([] {
     Random random(3);
     for (int trial = 0; trial < 40; ++trial) {
-      const ElementType type = harrow::testing::kAllTypes[trial % 4];
+      const ElementType type = harrow::testing::kAllTypes[trial % 2];
       RandomProduct made(type, 1 + random() % 40, random);
       Reformed reformed(type, made);
       simd(type).multiply_carefully(reformed.product);

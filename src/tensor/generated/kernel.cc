@@ -30,7 +30,7 @@ class KernelAssembler : VectorAssembler {
     spec_ = spec;
     repeats_ = 1;
     request_sites_ = 0;
-    start(spec.vector_bytes, spec.single);
+    start(spec.vector_bytes);
     for (const Xbyak::Reg64& saved : {rbx, rbp, r12, r13, r14, r15}) push(saved);
     mov(HARROW_FIELD(request_sites), 0);
     const std::size_t sites_at = getSize() - 4;
@@ -60,7 +60,7 @@ class KernelAssembler : VectorAssembler {
   };
 
   int factor_bytes() const {
-    return number_bytes() * (spec_.multiplications == Multiplications::kOne ? 1 : 2);
+    return kNumberBytes * (spec_.multiplications == Multiplications::kOne ? 1 : 2);
   }
   int vectors() const { return height_ * spec_.vectors(); }
   Vector sum(int column, int v) const { return vector(first_sum_ + column * vectors() + v); }
@@ -145,7 +145,7 @@ class KernelAssembler : VectorAssembler {
 
   void advance_factors(int count) {
     add(matrix_, count * factor_bytes());
-    if (spec_.multiplications == Multiplications::kThree) add(shared_, count * number_bytes());
+    if (spec_.multiplications == Multiplications::kThree) add(shared_, count * kNumberBytes);
   }
 
   void stretch() {
@@ -217,7 +217,7 @@ class KernelAssembler : VectorAssembler {
     const bool shared = product.factors == Component::kShared;
     const auto move = [&](int count) {
       add(rows_, count * spec_.row_bytes);
-      add(shared ? shared_ : matrix_, count * (shared ? number_bytes() : factor_bytes()));
+      add(shared ? shared_ : matrix_, count * (shared ? kNumberBytes : factor_bytes()));
     };
     repeat((terms - unrolled) / kTermsAtOnce, ecx, [&] {
       some(unrolled, unrolled + kTermsAtOnce);
@@ -290,7 +290,7 @@ class KernelAssembler : VectorAssembler {
     };
     const auto move = [&](int count) {
       advance(count);
-      sub(shares_, count * links * number_bytes());
+      sub(shares_, count * links * kNumberBytes);
     };
     const bool is_loop =
         std::ssize(products) * terms > kMostUnrolledTerms && spec_.zeros == Zeros();
@@ -304,7 +304,7 @@ class KernelAssembler : VectorAssembler {
     });
     advance(unrolled - terms);
     const int moved = (terms - unrolled) * links;
-    load(spare(0), shares_ + (moved - static_cast<int>(Lift::kScales)) * number_bytes());
+    load(spare(0), shares_ + (moved - static_cast<int>(Lift::kScales)) * kNumberBytes);
     for (int c = 0; c < width_; ++c) {
       for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v)
         times(sum(c, v), sum(c, v), spare(0));
@@ -336,7 +336,7 @@ class KernelAssembler : VectorAssembler {
       if (first >= end) continue;
       const int later = --links_left_[c];
       if (!is_alone_[c] && std::exchange(later_of_share, later) != later)
-        load(share, shares_ + later * number_bytes());
+        load(share, shares_ + later * kNumberBytes);
       for (int i = first; i < end; ++i) {
         for (int v = 0; !loaded[i] && v < vectors(); ++v)
           load_value(numbers(i, v), products[i].rows, v, k);
@@ -383,8 +383,8 @@ class KernelAssembler : VectorAssembler {
 
   Place factor(Component part, int column, int k) const {
     const int element = column * spec_.inner + k;
-    if (part == Component::kShared) return shared_ + element * number_bytes();
-    return matrix_ + (element * factor_bytes() + (part == Component::kReal ? 0 : number_bytes()));
+    if (part == Component::kShared) return shared_ + element * kNumberBytes;
+    return matrix_ + (element * factor_bytes() + (part == Component::kReal ? 0 : kNumberBytes));
   }
 
   // A later stretch adds its sums to what the earlier ones wrote.

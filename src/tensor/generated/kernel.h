@@ -48,10 +48,9 @@ struct KernelSpec {
 
   Zeros zeros;
   std::uint16_t inner = 0, columns = 0, groups = 0, stretches = 1, row_bytes = kRowBytes;
-  std::uint8_t vector_bytes = 0;
+  std::uint16_t vector_bytes = 0;
   Lifting lifting = Lifting::kNone;
   std::uint8_t height = 0, width = 0;  // The most groups in a turn, and columns in a block.
-  bool single = false;
   Multiplications multiplications = Multiplications::kOne;
 };
 

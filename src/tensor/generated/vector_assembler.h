@@ -17,41 +17,29 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
   explicit VectorAssembler(std::span<std::byte> buffer)
       : CodeGenerator(buffer.size(), buffer.data()) {}
 
-  void start(int vector_bytes, bool single) {
+  void start(int vector_bytes) {
     setSize(0);
     wide_ = vector_bytes == 64;
-    single_ = single;
   }
 
   Vector vector(int number) const {
     return wide_ ? Vector(number, Operand::ZMM, 512) : Vector(number);
   }
-  int number_bytes() const { return single_ ? 4 : 8; }
+  static constexpr int kNumberBytes = sizeof(double);
 
-#define HARROW_IN_EITHER_PRECISION(name, instruction)                \
-  void name(const Vector& to, const Vector& a, const Operand& b) {   \
-    single_ ? instruction##ps(to, a, b) : instruction##pd(to, a, b); \
-  }
-  HARROW_IN_EITHER_PRECISION(plus, vadd)
-  HARROW_IN_EITHER_PRECISION(minus, vsub)
-  HARROW_IN_EITHER_PRECISION(times, vmul)
-  HARROW_IN_EITHER_PRECISION(add_product, vfmadd231)
-  HARROW_IN_EITHER_PRECISION(subtract_product, vfnmadd231)
-#undef HARROW_IN_EITHER_PRECISION
-
-  void load(const Vector& to, const Place& from) {
-    vmovups(to, ptr[from]);
-  }
-  void store(const Place& to, const Vector& from) {
-    vmovups(ptr[to], from);
-  }
-  void clear(const Vector& to) {
-    vxorps(to, to, to);
+  void plus(const Vector& to, const Vector& a, const Operand& b) { vaddpd(to, a, b); }
+  void minus(const Vector& to, const Vector& a, const Operand& b) { vsubpd(to, a, b); }
+  void times(const Vector& to, const Vector& a, const Operand& b) { vmulpd(to, a, b); }
+  void add_product(const Vector& to, const Vector& a, const Operand& b) { vfmadd231pd(to, a, b); }
+  void subtract_product(const Vector& to, const Vector& a, const Operand& b) {
+    vfnmadd231pd(to, a, b);
   }
 
-  void broadcast(const Vector& to, const Place& from) {
-    single_ ? vbroadcastss(to, ptr[from]) : vbroadcastsd(to, ptr[from]);
-  }
+  void load(const Vector& to, const Place& from) { vmovups(to, ptr[from]); }
+  void store(const Place& to, const Vector& from) { vmovups(ptr[to], from); }
+  void clear(const Vector& to) { vxorps(to, to, to); }
+
+  void broadcast(const Vector& to, const Place& from) { vbroadcastsd(to, ptr[from]); }
 
   // As the processor numbers them.
   enum class Condition : std::uint8_t {
@@ -89,7 +77,7 @@ class VectorAssembler : protected Xbyak::CodeGenerator {
     rewrite(jump_end - 4, target - jump_end, 4);
   }
 
-  bool wide_ = false, single_ = false;
+  bool wide_ = false;
 };
 
 }  // namespace harrow::generated

@@ -72,7 +72,6 @@ class ProductAudit {
  public:
   explicit ProductAudit(const ProductShape& shape);
 
-  // It serves single precision too.
   std::pair<Signature, Seal> sign_sum(const Part& sum, Workers& workers) const;
   // A factor, summed over all but its inner axis. With no batch it serves further products too.
   struct Folded {

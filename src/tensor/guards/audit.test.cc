@@ -27,7 +27,7 @@ TEST(Audit, AFoldIsTheWeightedSumInAnyLayoutAndSealsWhatItReads) {
   Workers workers(3);
   for (int trial = 0; trial < 200; ++trial) {
     SCOPED_TRACE(trial);
-    const auto type = static_cast<ElementType>(trial % 4);
+    const auto type = static_cast<ElementType>(trial % 2);
     Modes layout, unwanted;
     while (volume(layout) < (trial < 12 ? 300'000 : random() % 5000)) {
       layout.push_back({static_cast<std::uint32_t>(layout.size()),
@@ -44,7 +44,7 @@ TEST(Audit, AFoldIsTheWeightedSumInAnyLayoutAndSealsWhatItReads) {
     const Fold fold(type, layout, part_modes, unwanted, static_cast<Fold::Keeps>(trial / 4 % 2));
     Elements found(in_double(type), volume(fold.kept()));
     const Seal seal = fold.apply(parts, whole.magnitude.exp2, found.at(0), workers);
-    EXPECT_TRUE(is_single(type) || seal == seal_of(whole, volume(layout) * size_of(type)));
+    EXPECT_TRUE(seal == seal_of(whole, volume(layout) * size_of(type)));
 
     const Layout kept = Layout::dense(fold.kept()),
                  rest = Layout::dense(without(layout, kept.modes));
@@ -58,8 +58,7 @@ TEST(Audit, AFoldIsTheWeightedSumInAnyLayoutAndSealsWhatItReads) {
     for (std::uint64_t i = 0; i < volume(layout); ++i, at.advance())
       expected[at[0]] += read(type, whole, i) * weights[at[1]];
     for (std::uint64_t i = 0; i < expected.size(); ++i) {
-      ASSERT_LT(std::abs(read(in_double(type), {found.at(0)}, i) - expected[i]),
-                is_single(type) ? 1e-3 : 1e-10);
+      ASSERT_LT(std::abs(read(in_double(type), {found.at(0)}, i) - expected[i]), 1e-10);
     }
   }
 }
@@ -75,9 +74,9 @@ TEST(Audit, TheGrowthOfAUnitaryIsOneAndThatOfAProjectorItsNorm) {
   const RunShape shape{.input = {a},
                        .steps = {{{a, b}, {2, 1}, {a}}},
                        .output = {b},
-                       .element = ElementType::kFloat32};
+                       .element = ElementType::kFloat64};
   for (const auto& [last, norm] : {std::pair(-8.0, 8 * std::sqrt(2)), std::pair(8.0, 16.0)}) {
-    Elements matrix(ElementType::kFloat32, std::vector<Complex>{8, 8, 8, last});
+    Elements matrix(ElementType::kFloat64, std::vector<Complex>{8, 8, 8, last});
     const Part operand = matrix.normalized();
     EXPECT_NEAR(Growth(shape).log2(0, 1, {&operand, 1}), std::log2(norm), 1e-6);
   }

@@ -161,9 +161,8 @@ Seal Fold::fold_patch(std::span<const Part> parts, std::int64_t exp2, const Patc
     for (const RowFold& own : std::span(tabled_).subspan(in_table, count)) {
       hang_detection::tick();
       const std::byte* const next = row.source + groups_ * group_bytes;
-      if (!is_single(element_))
-        words += kernels.sum_words({row.source, row.groups * group_bytes},
-                                   next == end ? next_part : next);
+      words +=
+          kernels.sum_words({row.source, row.groups * group_bytes}, next == end ? next_part : next);
       row.factor = top.weight * own.weight;
       row.target = target + (top.target + own.target) * numbers;
       kernels.fold(row);

@@ -30,8 +30,9 @@ void without_flagging(auto work) {
 }  // namespace
 
 TileWeights::TileWeights(ElementType element, const TileModes& modes)
-    : output(weights_of(element, modes.output)), slow_lanes(modes.lanes) {
-  if (!is_single(element)) input = weights_of(element, modes.input);
+    : input(weights_of(element, modes.input)),
+      output(weights_of(element, modes.output)),
+      slow_lanes(modes.lanes) {
   Modes fast;
   while (!slow_lanes.empty() && volume(fast) * slow_lanes.back().size <= kMostFastLanes) {
     fast.insert(fast.begin(), slow_lanes.back());
@@ -66,7 +67,7 @@ ChunkWatcher::ChunkWatcher(const PassWatch& watch, ElementType element, RowForm 
 WatchedChunk ChunkWatcher::chunk_of(const PassWatch::Side& side, const TileWeights::Side& weights,
                                     const Row* rows, std::size_t chunk) const {
   return {.rows = rows,
-          .count = weights.rows.size() / (is_single(element_) ? sizeof(float) : sizeof(double)),
+          .count = weights.rows.size() / sizeof(double),
           .lines = form_.lines,
           .weights = side.signs ? weights.rows.data() : nullptr,
           .factor = weights.chunks[chunk],

@@ -22,7 +22,7 @@ struct TileWeights {
 
   Bytes table_bytes() const;
 
-  Side input, output;  // A run in single precision is not audited, and has none for its input.
+  Side input, output;
   Modes slow_lanes;
   std::vector<double> fast_lanes;
 };

@@ -61,7 +61,7 @@ Care::Care(ElementType type, const std::byte* elements, std::size_t columns, std
     room_for_rows_ = room.value_or(0);
   } else if (simd(type).needs_care(elements, columns, terms, dither)) {
     at_most_ = Summation::kCompensated;
-  } else if (!is_single(type) && (dither.checks() || terms > kPlainTerms)) {
+  } else if (dither.checks() || terms > kPlainTerms) {
     at_most_ = Summation::kCompensated;
     room_for_rows_ = kMostSpreadLog2 / 2;
   }

@@ -109,7 +109,7 @@ typename DirectPass<T>::Tally DirectPass<T>::compute(const Factors& factors,
                                                      std::span<const Part> output,
                                                      std::uint64_t first, std::uint64_t end) const {
   Tally tally;
-  const UnderflowWatch watch(kTypeOf<T>);
+  const UnderflowWatch watch;
   for (Odometer element(kept_, first); first < end; ++first, element.advance()) {
     const T sum = sum_terms(factors, element, 0, terms_, tally).total(factors.dither, first);
     output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
@@ -138,7 +138,7 @@ typename DirectPass<T>::Tally DirectPass<T>::share_terms(const Factors& factors,
     std::array<Sum, kPiecesOfSum> pieces;
     total.include(tally_tasks<Tally>(workers, kPiecesOfSum, [&](std::uint64_t piece) {
       Tally tally;
-      const UnderflowWatch watch(kTypeOf<T>);
+      const UnderflowWatch watch;
       pieces[piece] = sum_terms(factors, element, terms_ * piece / kPiecesOfSum,
                                 terms_ * (piece + 1) / kPiecesOfSum, tally);
       tally.underflowed = watch.underflowed();
@@ -146,7 +146,7 @@ typename DirectPass<T>::Tally DirectPass<T>::share_terms(const Factors& factors,
     }));
     Sum all;
     for (const Sum& piece : pieces) all.parts.add(piece.parts);
-    const UnderflowWatch watch(kTypeOf<T>);
+    const UnderflowWatch watch;
     const T sum = all.total(factors.dither, done);
     output[part_of(element[2])].template as<T>()[offset_of(element[2])] = sum;
     total.output.include(Extent::of(sum));
@@ -186,7 +186,5 @@ Bytes DirectPass<T>::table_bytes() const {
 
 template class DirectPass<std::complex<double>>;
 template class DirectPass<double>;
-template class DirectPass<std::complex<float>>;
-template class DirectPass<float>;
 
 }  // namespace harrow

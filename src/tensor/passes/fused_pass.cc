@@ -10,10 +10,10 @@ namespace {
 
 // The first step that nearly underflowed, if a boost may still help it.
 std::optional<std::size_t> faint_step(const TileTally& tally, const PackedOperands& operands,
-                                      const Range& range, double faint) {
+                                      double faint) {
   for (std::size_t i = 0; tally.underflowed && i < operands.size(); ++i) {
     if (tally.before[i + 1].squares >= faint * faint) continue;
-    if (operands[i].boost_log2 == -range.least_exp2) break;
+    if (operands[i].boost_log2 == -kRange.least_exp2) break;
     return i;
   }
   return std::nullopt;
@@ -30,20 +30,16 @@ bool would_underflow_if_lifted(const PackedOperand& operand, std::uint64_t eleme
       numbers, [](double number) { return std::abs(number) < kLeast && number != 0; });
 }
 
-// Without weighed tiles, a step is taken to treat the tensor as it would white noise.
+// `weighed` has the rows before the step, and those after it.
 Magnitude after_tile_step(const Magnitude& input, const ProductShape& shape,
                           const PackedOperand& operand, const WeighedRows* weighed,
                           bool underflowed) {
-  StepGains::Norms norms{.input = std::sqrt(shape.batch * shape.inner),
+  StepGains::Norms norms{.input = std::sqrt(weighed[0].squares),
                          .operand = std::sqrt(operand.squares)};
-  norms.terms = norms.output = norms.operand;
-  if (weighed) {
-    norms.input = std::sqrt(weighed[0].squares);
-    norms.terms = std::sqrt(weighed[0].weighted_squares);
-    norms.output = std::sqrt(weighed[1].squares) * power_of_two(-operand.boost_log2);
-  }
+  norms.terms = std::sqrt(weighed[0].weighted_squares);
+  norms.output = std::sqrt(weighed[1].squares) * power_of_two(-operand.boost_log2);
   Magnitude factor = operand.magnitude;
-  if (operand.underflowed) note_underflow(shape.element, factor);
+  if (operand.underflowed) note_underflow(factor);
   Magnitude result = after_step(input, factor, StepGains::from(shape, norms, underflowed));
   // It is not measured between steps, and an rms of zero may only mean that the squares vanished.
   if (input.largest > 0 && factor.largest > 0) result.largest = 0x1p-511;
@@ -115,36 +111,34 @@ PackedOperands FusedPass::pack_all(const PassData& data) const {
 // step that made them so.
 Magnitude FusedPass::execute(const PassData& data, Workers& workers) const {
   PackedOperands operands = pack_all(data);
-  const Range range = range_of(data.element);
-  Weigh weigh = is_single(data.element) ? Weigh::kNoTiles : Weigh::kHeavyTiles;
+  Weigh weigh = Weigh::kHeavyTiles;
   TileTally tally = process_tiles(data, operands, weigh, workers);
-  const double faint = range.faint * power_of_two(level_log2());
+  const double faint = kRange.faint * power_of_two(level_log2());
   if (tally.underflowed &&
       tally.output.largest < faint * power_of_two(operands.back().level_log2)) {
     // A boost must rest on all the tiles, or one that was not weighed could overflow.
     weigh = Weigh::kAllTiles;
     tally = process_tiles(data, operands, weigh, workers);
-    while (const std::optional<std::size_t> step = faint_step(tally, operands, range, faint)) {
+    while (const std::optional<std::size_t> step = faint_step(tally, operands, faint)) {
       std::int64_t& boost_log2 = operands[*step].boost_log2;
       const double squares = tally.before[*step + 1].squares;
-      boost_log2 += level_log2() - std::max(exponent_of(squares), range.least_exp2) / 2;
-      boost_log2 = std::min(boost_log2, -range.least_exp2);
+      boost_log2 += level_log2() - std::max(exponent_of(squares), kRange.least_exp2) / 2;
+      boost_log2 = std::min(boost_log2, -kRange.least_exp2);
       tally = process_tiles(data, operands, weigh, workers);
     }
   }
-  return magnitude_after(data, operands, tally, weigh);
+  return magnitude_after(data, operands, tally);
 }
 
 Magnitude FusedPass::magnitude_after(const PassData& data, const PackedOperands& operands,
-                                     const TileTally& tally, Weigh weigh) const {
+                                     const TileTally& tally) const {
   Magnitude magnitude = data.magnitude;
   // Levelling the input's parts may be what underflowed.
-  if (tally.underflowed) note_underflow(data.element, magnitude);
+  if (tally.underflowed) note_underflow(magnitude);
   for (std::size_t i = 0; i < operands.size(); ++i) {
     ProductShape shape = shape_of(i);
     shape.element = data.element;
-    const WeighedRows* weighed = weigh == Weigh::kNoTiles ? nullptr : &tally.before[i];
-    magnitude = after_tile_step(magnitude, shape, operands[i], weighed, tally.underflowed);
+    magnitude = after_tile_step(magnitude, shape, operands[i], &tally.before[i], tally.underflowed);
   }
   // The weighed tiles gave the ratio of noise to signal, and all the tiles give the signal.
   const double sampled_rms = magnitude.rms;

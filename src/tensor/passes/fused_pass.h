@@ -38,7 +38,7 @@ class FusedPass : public Pass {
                       PackedOperand& packed) const;
   PackedOperands pack_all(const PassData& data) const;
   Magnitude magnitude_after(const PassData& data, const PackedOperands& operands,
-                            const TileTally& tally, Weigh weigh) const;
+                            const TileTally& tally) const;
 
   std::uint64_t output_elements_;
 };

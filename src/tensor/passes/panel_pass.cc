@@ -285,7 +285,7 @@ Magnitude PanelPass::execute(const PassData& data, Workers& workers) const {
   std::atomic<std::uint64_t> next = 0;
   Tally tally = tally_tasks<Tally>(workers, threads_, [&](std::uint64_t task) {
     Tally own;
-    const UnderflowWatch watch(data.element);
+    const UnderflowWatch watch;
     for (std::uint64_t number = next++; number < panels * slabs; number = next++) {
       Panel panel(*this, number / slabs, number % slabs, data.scratch + task * thread_rows_, own);
       if (!panel.is_empty()) panel.compute(tensors);

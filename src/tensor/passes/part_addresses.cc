@@ -17,8 +17,7 @@ PartAddresses::PartAddresses(ElementType type, const Source& source)
     : PartAddresses(type, source.parts) {
   for (std::size_t i = 0; i < parts_.size(); ++i) {
     const Magnitude& magnitude = source.parts[i].magnitude;
-    if (magnitude.largest > 0 &&
-        std::abs(magnitude.exp2 - source.exp2) > -range_of(type).least_exp2) {
+    if (magnitude.largest > 0 && std::abs(magnitude.exp2 - source.exp2) > -kRange.least_exp2) {
       parts_.clear();
       return;
     }

@@ -139,20 +139,10 @@ void apply(const RunStep& step, Modes& modes) {
   std::erase_if(modes, [&](Mode mode) { return contains(step.summed, mode); });
 }
 
-// A run in single precision must fit the workspace of the same run in doubles. Its own passes
-// nearly always do, and those of the doubles certainly do.
-RunPlan RunPlan::of(const RunShape& shape, unsigned threads) {
-  RunPlan own(shape, threads, shape.element);
-  if (!is_single(shape.element)) return own;
-  RunPlan safe(shape, threads, in_double(shape.element));
-  return std::move(own.cost_.workspace_elements <= safe.most_single_elements_ ? own : safe);
-}
-
-RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
+RunPlan::RunPlan(const RunShape& shape, unsigned threads)
     : threads_(threads),
       cut_for_(shape.cut_for_one_thread ? 1 : std::max(threads, 1u)),
       element_(shape.element),
-      sized_for_(sized_for),
       modes_(shape.input) {
   buffer_elements_[0] = shape.stages_input ? volume(modes_) : 0;
   if (!shape.summed_first.empty() || shape.steps.empty()) {
@@ -164,7 +154,7 @@ RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
     cost_.multiply_adds = 0;
   }
   std::span steps = shape.steps;
-  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, cut_for_, sized_for);
+  const std::vector<std::size_t> counts = cut_into_passes(modes_, steps, cut_for_, element_);
   for (const std::size_t count : counts | std::views::reverse) {
     add_pass(steps.first(count));
     steps = steps.subspan(count);
@@ -172,23 +162,18 @@ RunPlan::RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for)
   std::uint64_t scratch_rows = 0;
   for (const PassPlan& pass : passes_) scratch_rows = std::max(scratch_rows, pass.scratch_rows);
   if (scratch_rows > 0) ++scratch_rows;  // Room to align it.
-  cost_.workspace_elements = workspace_elements(element_, scratch_rows);
-  most_single_elements_ = 2 * workspace_elements(sized_for, scratch_rows);
+  cost_.workspace_elements = scratch() + scratch_rows * lanes_of(element_);
 }
 
 // A buffer of more than a cache line is whole lines.
-std::uint64_t RunPlan::buffer_room(std::size_t buffer, ElementType type) const {
-  const std::uint64_t elements = buffer_elements_[buffer], lanes = lanes_of(type);
+std::uint64_t RunPlan::buffer_room(std::size_t buffer) const {
+  const std::uint64_t elements = buffer_elements_[buffer], lanes = lanes_of(element_);
   return elements > lanes ? round_up(elements, lanes) : elements;
 }
 
-std::uint64_t RunPlan::workspace_elements(ElementType type, std::uint64_t scratch_rows) const {
-  return buffer_room(0, type) + buffer_room(1, type) + scratch_rows * lanes_of(type);
-}
-
 void RunPlan::add_pass(std::span<const RunStep> steps) {
-  const ProductShape first = shape_of(modes_, steps.front(), sized_for_);
-  const std::uint64_t lanes = lanes_of(sized_for_);
+  const ProductShape first = shape_of(modes_, steps.front(), element_);
+  const std::uint64_t lanes = lanes_of(element_);
   TileFit tile(modes_);
   tile.add(steps.front().operand, steps.front().summed);
   PassPlan pass{.kind = kind_of(first, tile), .steps = steps, .first_shape = first};
@@ -197,7 +182,7 @@ void RunPlan::add_pass(std::span<const RunStep> steps) {
   double weighted = 0;
   cost_.elements_moved += volume(modes_);
   for (const RunStep& step : pass.steps) {
-    const ProductShape shape = shape_of(modes_, step, sized_for_);
+    const ProductShape shape = shape_of(modes_, step, element_);
     const StepCost cost = step_cost(pass.kind, shape);
     cost_.multiply_adds += shape.multiply_adds();
     pass.multiply_adds += shape.multiply_adds();

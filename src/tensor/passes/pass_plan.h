@@ -39,32 +39,27 @@ void apply(const RunStep& step, Modes& modes);
 // It refers to the shape, which must outlive it.
 class RunPlan {
  public:
-  static RunPlan of(const RunShape& shape, unsigned threads);
+  RunPlan(const RunShape& shape, unsigned threads);
 
   const std::vector<PassPlan>& passes() const { return passes_; }
   const RunCost& cost() const { return cost_; }
 
   // Offsets in the workspace, in elements.
-  std::uint64_t second_buffer() const { return buffer_room(0, element_); }
-  std::uint64_t scratch() const { return workspace_elements(element_, 0); }
+  std::uint64_t second_buffer() const { return buffer_room(0); }
+  std::uint64_t scratch() const { return buffer_room(0) + buffer_room(1); }
 
  private:
-  // `sized_for` is the type that the passes are cut and their tiles and panels are sized for.
-  RunPlan(const RunShape& shape, unsigned threads, ElementType sized_for);
-
   void add_pass(std::span<const RunStep> steps);
-  std::uint64_t buffer_room(std::size_t buffer, ElementType type) const;
-  std::uint64_t workspace_elements(ElementType type, std::uint64_t scratch_rows) const;
+  std::uint64_t buffer_room(std::size_t buffer) const;
 
   unsigned threads_;
   unsigned cut_for_;  // The threads that decide the passes, the tiles and the panels.
-  ElementType element_, sized_for_;
+  ElementType element_;
   Modes modes_;                    // Of the running tensor, after the passes so far.
   std::unique_ptr<RunStep> ones_;  // Stands for `summed_first`, or for a bare permutation.
   std::vector<PassPlan> passes_;
   std::uint64_t buffer_elements_[2] = {};
   RunCost cost_;
-  std::uint64_t most_single_elements_ = 0;  // If sized for doubles: what their workspace holds.
 };
 
 }  // namespace harrow

@@ -35,7 +35,7 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
                       PackedOperand& packed) const {
   const TileStep& step = tables_.steps[index];
   const SimdKernels& kernels = simd(type);
-  const UnderflowWatch watch(type);
+  const UnderflowWatch watch;
   const std::uint64_t matrices = iterations(step.matrices);
   const Bytes matrix_bytes = step.inner * step.column_offsets.size() * size_of(type);
   double most_squares = 0;
@@ -93,7 +93,7 @@ TileTally TilePass::process_tiles(const PassData& data, const PackedOperands& op
   TileTally tally = tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
     Row* const scratch = data.scratch + task * TileWorker::scratch_rows(tile_rows_);
     TileWorker worker(tables_, data, operands, tile_rows_, scratch, weigh);
-    const UnderflowWatch watch(data.element);
+    const UnderflowWatch watch;
     for (std::uint64_t first; (first = next.fetch_add(stretch)) < spectators;) {
       worker.process(first, std::min(first + stretch, spectators));
     }

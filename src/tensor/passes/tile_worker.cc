@@ -54,7 +54,6 @@ TileWorker::TileWorker(const TileTables& tables, const PassData& data,
       tiles_{scratch, scratch + tables.tile_lines[0]},
       chunks_{scratch + 2 * tile_rows, scratch + 2 * tile_rows + std::min(tile_rows, kChunkRows)},
       weigh_(weigh),
-      weighing_(weigh != Weigh::kNoTiles),
       streams_(tables.streams && std::ranges::all_of(data.output, starts_a_line, &Part::data)) {
   tally.before.resize(operands.size() + 1);
   if (data.watch && data.watch->weights) watcher_.emplace(*data.watch, data.element, tables.form);
@@ -216,8 +215,7 @@ void TileWorker::apply_step(std::size_t index, std::size_t chunk) {
   if (corrector_) corrector_->correct(index, tables.first_matrices[chunk], product);
   if (dither_.checks() && (take_underflow_flag() || operand.underflowed)) {
     tally.underflowed = true;
-    simd_.add_floor_to_output(product,
-                              range_of(data_.element).floor * power_of_two(operand.level_log2));
+    simd_.add_floor_to_output(product, kRange.floor * power_of_two(operand.level_log2));
   }
   if (operand.boost_log2 != 0) boost(data_.element, product, operand.boost_log2);
 }

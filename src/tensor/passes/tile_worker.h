@@ -38,7 +38,7 @@ std::size_t stretches_of(const TileStep& step, Role role);
 // Weighing a tile at each step, for the error estimate, is too slow to do for all. With
 // kHeavyTiles the first is weighed, and then each one that is much heavier, coming or going, than
 // those weighed so far.
-enum class Weigh { kNoTiles, kHeavyTiles, kAllTiles };
+enum class Weigh { kHeavyTiles, kAllTiles };
 
 struct TileTally {
   void include(const TileTally& other);
@@ -108,7 +108,7 @@ class TileWorker {
   std::optional<ChunkCorrector> corrector_;
   const Dither dither_ = thread_dither();
   Weigh weigh_;
-  bool weighing_, streams_;
+  bool weighing_ = true, streams_;
   double read_squares_ = 0;  // Of the current tile, as is the next.
   Extent written_;
 };

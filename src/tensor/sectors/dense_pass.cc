@@ -17,7 +17,7 @@ DensePass::DensePass(const ChargeTable& charges, const SectorTensor& tensor,
 }
 
 Magnitude DensePass::execute(const PassData& data, Workers&) const {
-  const UnderflowWatch watch(data.element);
+  const UnderflowWatch watch;
   copy(data);
   if (!to_sectors_) return data.input.parts.front().magnitude;
   Magnitude magnitude = data.magnitude;

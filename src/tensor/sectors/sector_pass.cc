@@ -37,7 +37,7 @@ std::uint64_t SectorPass::scratch_rows() const {
 double SectorPass::pack(ElementType type, std::size_t index, const Part& operand,
                         PackedOperand& packed) const {
   const StepTables& step = tables_.steps[index];
-  const UnderflowWatch watch(type);
+  const UnderflowWatch watch;
   for (const Matrix& matrix : step.matrices) {
     double* const weights = packed.weights + matrix.first_term;
     simd(type).pack({{&operand, 1}, packed.magnitude.exp2}, {0, matrix.columns, matrix.terms},
@@ -65,7 +65,7 @@ TileTally SectorPass::process_tiles(const PassData& data, const PackedOperands& 
     return data.scratch + task * tables_.thread_rows(element_);
   };
   TileTally tally = tally_tasks<TileTally>(workers, threads_, [&](std::uint64_t task) {
-    const UnderflowWatch watch(data.element);
+    const UnderflowWatch watch;
     SectorWorker worker(tables_, block, data, operands, scratch(task), weigh);
     worker.process({task, threads_});
     worker.tally.underflowed |= watch.underflowed();

@@ -156,7 +156,7 @@ Row* SectorWorker::apply_step(std::size_t index, const Chunk& chunk, Row* const 
   const std::span written = std::as_writable_bytes(std::span(output, end));
   if (dither_.checks() && (take_underflow_flag() || operand.underflowed || chunk.underflowed)) {
     tally.underflowed = true;
-    const double floor = range_of(data_.element).floor * power_of_two(operand.level_log2);
+    const double floor = kRange.floor * power_of_two(operand.level_log2);
     simd(data_.element).add_floor(written, floor, tile_dither_.at(place));
   }
   if (operand.boost_log2 != 0)

@@ -181,7 +181,7 @@ template <class T>
 constexpr StepKernels list_kernels() {
   StepKernels kernels{multiply<T, Sums::kPlain>, nullptr, nullptr, weigh<RealOf<T>>,
                       measure<RealOf<T>>};
-  if constexpr (HWY_NATIVE_FMA && !is_single(kTypeOf<T>)) {
+  if constexpr (HWY_NATIVE_FMA) {
     kernels.multiply_lifted = multiply<T, Sums::kLifted>;
     kernels.multiply_turned = multiply < T, is_real(kTypeOf<T>) ? Sums::kLifted : Sums::kTurned > ;
   }

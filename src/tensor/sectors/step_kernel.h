@@ -25,7 +25,7 @@ struct StepCall {
 // Those of a type multiply by an operand of that type. Each returns the end of what it wrote.
 struct StepKernels {
   Row* (*multiply_plainly)(const StepCall& call);
-  // As in tensor/lift.h. Null for floats. The second needs complex numbers with random phases.
+  // As in tensor/lift.h. Null without FMA. The second needs complex numbers with random phases.
   Row* (*multiply_lifted)(const StepCall& call);
   Row* (*multiply_turned)(const StepCall& call);
   // As SimdKernels::weigh.

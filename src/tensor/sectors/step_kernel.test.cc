@@ -78,7 +78,7 @@ struct Example {
 
 template <class T>
 class StepKernelTest : public testing::Test {};
-using Elements = testing::Types<double, Complex, float, std::complex<float>>;
+using Elements = testing::Types<double, Complex>;
 TYPED_TEST_SUITE(StepKernelTest, Elements);
 
 TYPED_TEST(StepKernelTest, EveryShapeGivesItsSums) {

@@ -19,13 +19,12 @@ namespace {
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
-template <class T>
-constexpr RealOf<T> kLeastSquared = is_single(kTypeOf<T>) ? 0x1p-60 : 0x1p-500;
+constexpr double kLeastSquared = 0x1p-500;
 
 // No square underflows.
 template <class T, class V>
 HWY_INLINE V squares_of(V numbers) {
-  const V sizes = summation::sizes(numbers) + kLeastSquared<T>;
+  const V sizes = summation::sizes(numbers) + kLeastSquared;
   return sizes * sizes;
 }
 

@@ -212,7 +212,7 @@ HWY_INLINE void sum_parts_carefully(const RowProduct& product, const Row* rows, 
     summation::CompensatedSum<V> sum{interleaved<kWhich>(ac.plain, bc.plain, kPlaces),
                                      interleaved<kWhich>(ac.lost, bc.lost, kPlaces),
                                      interleaved<kWhich>(ac.most, bc.most, kPlaces)};
-    return sum.total_like_plain(product.dither, offset / sizeof(Real) + kWhich * kNumbersIn<V>);
+    return sum.total(product.dither, offset / sizeof(Real) + kWhich * kNumbersIn<V>);
   };
   TileRow<Real, true>::set(product.output->bytes + offset, {total(kFixed<0>), total(kFixed<1>)});
 }
@@ -264,7 +264,7 @@ void multiply_carefully(const RowProduct& product) {
           if (kParts == 2) add_times_i(sums[2 * c], sums[2 * c + 1]);
           const std::size_t offset = product.batch_rows[batch] + product.group_rows[group] +
                                      product.column_rows[first + c] + v * sizeof(V);
-          store(sums[kParts * c].total_like_plain(product.dither, offset / sizeof(Real)),
+          store(sums[kParts * c].total(product.dither, offset / sizeof(Real)),
                 product.output->bytes + offset);
         }
       }

@@ -20,7 +20,7 @@ struct ChunkPlaces {
 };
 
 struct ChunkKernels {
-  // Returns the sum of the squares, or 0 in single precision, where no tile is weighed.
+  // Returns the sum of the squares.
   double (*read)(const Source& source, const ChunkPlaces& chunk, Row* rows);
   // Spoils the rows. If it `streams`, the target's lines must be aligned, and bypass the caches.
   Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams);

@@ -76,7 +76,6 @@ double read_lines(const ChunkPlaces& chunk, Row* rows) {
       for (std::size_t v = 0; v < Own::kVectors; ++v) {
         const std::byte* const line = lines[v / kRowVectors].at(place);
         plain[v] = scales[v / kRowVectors] * load<Vector<Real>>(line + v % kRowVectors * kVectorBytes);
-        if (is_single(kTypeOf<T>)) continue;
         squares.add_product((2 * parity + v) % kChains, plain[v], plain[v]);
       }
       Own::set(rows[place.row].bytes, plain);
@@ -152,7 +151,6 @@ double read_elements(const ChunkPlaces& chunk, Row* rows) {
 #pragma GCC unroll 4
       for (std::size_t v = 0; v < Own::kVectors; ++v) {
         plain[v] = scales[v] * load_lanes(&lanes[v * kSide], place);
-        if (is_single(kTypeOf<T>)) continue;
         squares.add_product((2 * parity + v) % kChains, plain[v], plain[v]);
       }
       Own::set(rows[place.row].bytes, plain);
@@ -188,7 +186,7 @@ HWY_INLINE void read_square(Row* rows, const RowPlace* square, std::size_t measu
 #pragma GCC unroll 4
       for (std::size_t v = 0; v < Own::kVectors; ++v) {
         plain[v] = sides[v][i];
-        if (!is_single(kTypeOf<T>)) squares.add_product((2 * i + v) % kChains, plain[v], plain[v]);
+        squares.add_product((2 * i + v) % kChains, plain[v], plain[v]);
       }
       Own::set(rows[square[done + i].row].bytes, plain);
     }
@@ -253,7 +251,7 @@ double read_chunk(const Source& source, const ChunkPlaces& chunk, Row* rows) {
   }
   const std::span lines(rows, chunk.places.rows.size() * chunk.form.lines);
   if (chunk.form.parts_apart) take_rows_apart<RealOf<T>>(lines);
-  return is_single(kTypeOf<T>) ? 0 : measure<RealOf<T>>(std::as_bytes(lines)).squares;
+  return measure<RealOf<T>>(std::as_bytes(lines)).squares;
 }
 
 // Stores vectors, and finds their extent.

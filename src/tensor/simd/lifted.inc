@@ -111,6 +111,5 @@ void lift_complex(const RowProduct& product) {
 }
 
 template <class T>
-constexpr void (*kMultiplyLifted)(const RowProduct&) = !HWY_NATIVE_FMA || is_single(kTypeOf<T>) ? nullptr
-                                                       : is_real(kTypeOf<T>) ? lift_with<Links::kOne>
-                                                                             : lift_complex;
+constexpr void (*kMultiplyLifted)(const RowProduct&) = !HWY_NATIVE_FMA ? nullptr
+    : is_real(kTypeOf<T>) ? lift_with<Links::kOne> : lift_complex;

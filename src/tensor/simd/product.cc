@@ -37,24 +37,13 @@ void* packing_memory() {
   return memory.planned().data();
 }
 
-// The parts of this file are compiled once for each precision, as for each instruction set.
-namespace doubles {
 using Real = double;
 #include "tensor/simd/product_panels.inc"
-}  // namespace doubles
-
-namespace singles {
-using Real = float;
-#include "tensor/simd/product_panels.inc"
-}  // namespace singles
 
 }  // namespace
 
 Extent multiply_in_panels(ElementType type, const MatrixProduct& product) {
-  if (is_single(type)) {
-    return is_real(type) ? singles::multiply<1>(product) : singles::multiply<2>(product);
-  }
-  return is_real(type) ? doubles::multiply<1>(product) : doubles::multiply<2>(product);
+  return is_real(type) ? multiply<1>(product) : multiply<2>(product);
 }
 
 }  // namespace harrow::HWY_NAMESPACE

@@ -30,11 +30,11 @@ void expect_like_plain_loops(const ProductShape& shape, double sum_scale, Random
                   stored_value(type, right.at(0), k * columns + i % columns);
     }
     const Complex actual = stored_value(type, sum.at(0), i);
-    ASSERT_LT(std::abs(actual - expected), tolerance_in(type, 1e-13) * inner) << i;
+    ASSERT_LT(std::abs(actual - expected), 1e-13 * inner) << i;
     expected_extent.include(Extent::of(actual));
   }
   EXPECT_EQ(extent.largest, expected_extent.largest);
-  EXPECT_NEAR(extent.squares / expected_extent.squares, 1, tolerance_in(type, 1e-12));
+  EXPECT_NEAR(extent.squares / expected_extent.squares, 1, 1e-12);
 }
 
 TEST(Product, MatchesPlainLoopsAtEveryEdgeInEveryTypeOnEveryInstructionSet) {
@@ -118,7 +118,7 @@ TEST(Product, ASumTooSmallToSquareIsNoUnderflow) {
   const std::vector<Complex> left(4, 0x1p-300), right(4, 0x1p-300);
   std::vector<Complex> sum(4);
   for (const std::uint64_t columns : {1, 2}) {
-    const UnderflowWatch watch(kComplex);
+    const UnderflowWatch watch;
     const Extent extent =
         multiply_matrices(kComplex, {left.data(), right.data(), sum.data(), 2, 2, columns});
     EXPECT_FALSE(watch.underflowed());

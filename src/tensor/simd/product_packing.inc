@@ -71,10 +71,9 @@ HWY_INLINE Split interleaved(Vector first, Vector second) {
 #endif
 }
 
-// The inverse: the same once more for doubles, and twice more for floats.
+// The inverse: the same once more.
 HWY_INLINE Split separated(Vector first, Vector second) {
-  const Split once = interleaved(first, second);
-  return sizeof(Real) == sizeof(double) ? once : interleaved(once.real, once.imaginary);
+  return interleaved(first, second);
 }
 
 // Where lane `lane` of a separated vector comes from.

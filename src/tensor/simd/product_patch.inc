@@ -160,7 +160,7 @@ HWY_NOINLINE void multiply_carefully(const StripPart& left, const Real* right, s
     }
   }
   for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
-    result[i / kVectors][i % kVectors] = vector_of(sums[i].total_like_plain(dither, i * kWidth));
+    result[i / kVectors][i % kVectors] = vector_of(sums[i].total(dither, i * kWidth));
   }
 }
 
@@ -226,7 +226,6 @@ HWY_INLINE void write_patch(const PatchProducts& products, const Patch& patch, S
   const Role role = patch.dither.role;
   const auto add = role == kAnswer        ? add_to_rows<kParts, kAnswer>
                    : role == kDoubleCheck ? add_to_rows<kParts, kDoubleCheck>
-                   : role == kSingleCheck ? add_to_rows<kParts, kSingleCheck>
                                           : add_to_rows<kParts, kEnclosure>;
   add(products, patch, extent);
 }

@@ -1,6 +1,6 @@
 // The inner loops, compiled from one source for each element type and instruction set.
 //
-// They work on *rows*. A row is one cache line of elements, from 4 complex doubles to 16 floats,
+// They work on *rows*. A row is one cache line of elements, 4 complex numbers or 8 real ones,
 // each for another choice of the spectators. These are its *lanes*. A step does the same to every
 // lane, so it is plain multiply-adds of whole rows by single numbers of the operand.
 #pragma once
@@ -26,7 +26,7 @@ constexpr std::uint64_t lanes_of(ElementType type) {
   return kRowBytes / size_of(type);
 }
 
-inline constexpr std::uint64_t kMostLanes = lanes_of(ElementType::kFloat32);
+inline constexpr std::uint64_t kMostLanes = 2 * lanes_of(ElementType::kFloat64);  // Of a wide row.
 
 // Generated kernels need a complex row as one vector of real parts and one of imaginary parts. With
 // AVX-512 that is a *wide* row, of two cache lines and twice the lanes.

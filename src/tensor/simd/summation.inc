@@ -61,10 +61,9 @@ HARROW_INLINE V draw(const Dither& dither, std::uint64_t first) {
 
 // Of numbers of these sizes, in the run's precision.
 template <class V>
-HARROW_INLINE V last_place(V size, const Dither& dither) {
+HARROW_INLINE V last_place(V size) {
   using Limits = std::numeric_limits<NumberOf<V>>;
-  const NumberOf<V> unit = dither.role == Role::kSingleCheck ? 0x1p-23 : Limits::epsilon();
-  return V(Bits<V>(size) & Bits<V>(V() + Limits::infinity())) * unit;
+  return V(Bits<V>(size) & Bits<V>(V() + Limits::infinity())) * Limits::epsilon();
 }
 
 // Exactly what rounding took from `sum`, which is a + b (Knuth's TwoSum).
@@ -75,8 +74,7 @@ HARROW_INLINE V lost_from(V sum, V a, V b) {
 }
 
 // a + b, as one of many additions to one sum. It is off by less than a last place and has no bias,
-// and in the answer an exact sum stays exact. Single precision would absorb terms that make the
-// answer's rounding go either way, so there the dither is wide enough to move any sum.
+// and in the answer an exact sum stays exact.
 template <class V>
 HARROW_INLINE V add_without_bias(V a, V b, const Dither& dither, std::uint64_t first) {
   using Real = NumberOf<V>;
@@ -86,12 +84,12 @@ HARROW_INLINE V add_without_bias(V a, V b, const Dither& dither, std::uint64_t f
   V size = sizes(sum);
   if (dither.checks()) {
     size = most_of(size, most_of(sizes(a), sizes(b)));
-    size = a == 0 ? V() : b == 0 ? V() : size * Real(dither.role == Role::kSingleCheck ? 2 : 1);
+    size = a == 0 ? V() : b == 0 ? V() : size;
   } else {
-    constexpr Real kLeast = sizeof(Real) == 8 ? 0x1p-900 : 0x1p-70;  // Lest the dither underflow.
+    constexpr Real kLeast = 0x1p-900;  // Lest the dither underflow.
     size = lost == 0 ? V() : size < kLeast ? V() : size;
   }
-  return sum + (lost + draw<V>(dither, first) * last_place(size, dither));
+  return sum + (lost + draw<V>(dither, first) * last_place(size));
 }
 
 // a + b, as the last addition of a sum.
@@ -100,7 +98,7 @@ HARROW_INLINE V add_last(V a, V b, const Dither& dither, std::uint64_t first) {
   const V sum = a + b;
   if (!dither.checks()) return sum;
   const V lost = sizeof(NumberOf<V>) == sizeof(double) ? lost_from(sum, a, b) : V();
-  return sum + (lost + draw<V>(dither, first) * last_place(most_of(sizes(a), sizes(b)), dither));
+  return sum + (lost + draw<V>(dither, first) * last_place(most_of(sizes(a), sizes(b))));
 }
 
 template <class V>
@@ -121,13 +119,7 @@ struct CompensatedSum {
   HARROW_INLINE V total(const Dither& dither, std::uint64_t first) const {
     if (dither.role == Role::kEnclosure) return plain;
     if (!dither.checks()) return plain + lost;
-    return plain + (lost + draw<V>(dither, first) * last_place(most, dither));
-  }
-
-  // For a kernel whose answer may be a plain sum: single precision must then round as often.
-  HARROW_INLINE V total_like_plain(const Dither& dither, std::uint64_t first) {
-    if (sizeof(NumberOf<V>) == sizeof(float)) lost = V();
-    return total(dither, first);
+    return plain + (lost + draw<V>(dither, first) * last_place(most));
   }
 
   V plain = {}, lost = {}, most = {};
@@ -184,7 +176,7 @@ struct Lopsidedness {
   template <class T>
   HARROW_INLINE bool matters(std::size_t terms) const {
     if (terms_at_once == 1 && !is_real(kTypeOf<T>)) terms *= 2;
-    return !is_single(kTypeOf<T>) && applies && terms > terms_at_once;
+    return applies && terms > terms_at_once;
   }
 
   // Of vectors that lie `stride` bytes apart. Each kTogether neighbouring places are one factor.

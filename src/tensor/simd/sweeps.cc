@@ -65,7 +65,7 @@ HWY_INLINE auto dot(const std::byte* numbers, const std::byte* weights, std::siz
 
 template <class T>
 HWY_INLINE void fold_groups(const FoldedRow row, std::size_t first, std::size_t bytes) {
-  using Sum = Vector<double, size_of(in_double(kTypeOf<T>))>;
+  using Sum = Vector<double, sizeof(T)>;
   auto* const target = reinterpret_cast<std::byte*>(row.target);
   for (std::size_t group = first; group < row.groups; ++group) {
     const auto sum = dot<T>(row.source + group * bytes, row.weights, bytes);
@@ -79,15 +79,13 @@ void fold(const FoldedRow& given) {
   const FoldedRow row = given;
   const std::size_t bytes = row.terms * sizeof(T);
   std::size_t done = 0;
-  if constexpr (!is_single(kTypeOf<T>)) {
-    using V = Vector<double>;
-    auto* const target = reinterpret_cast<std::byte*>(row.target);
-    for (; row.terms == 1 && done + sizeof(V) <= row.groups * bytes; done += sizeof(V)) {
-      store(load<V>(target + done) + load<V>(row.source + done) * row.factor, target + done);
-    }
-    if (bytes == kRowBytes) return fold_groups<T>(row, 0, kRowBytes);
-    if (bytes == 2 * kRowBytes) return fold_groups<T>(row, 0, 2 * kRowBytes);
+  using V = Vector<double>;
+  auto* const target = reinterpret_cast<std::byte*>(row.target);
+  for (; row.terms == 1 && done + sizeof(V) <= row.groups * bytes; done += sizeof(V)) {
+    store(load<V>(target + done) + load<V>(row.source + done) * row.factor, target + done);
   }
+  if (bytes == kRowBytes) return fold_groups<T>(row, 0, kRowBytes);
+  if (bytes == 2 * kRowBytes) return fold_groups<T>(row, 0, 2 * kRowBytes);
   fold_groups<T>(row, done / sizeof(T), bytes);
 }
 
@@ -209,11 +207,9 @@ void watch(const WatchedChunk& chunk, LaneSums& sums) {
     if (chunk.lines == 2) return watch<T, 2>(chunk, sums);
   }
   HARROW_CHECK(chunk.lines == kLines);
-  if constexpr (!is_single(kTypeOf<T>)) {
-    if (chunk.shadow && chunk.weights) return watch_as<T, kLines, true, true, false>(chunk, sums);
-    if (chunk.shadow) return watch_as<T, kLines, false, true, true>(chunk, sums);
-    if (chunk.seals) return watch_as<double, kLines, true, false, true>(chunk, sums);
-  }
+  if (chunk.shadow && chunk.weights) return watch_as<T, kLines, true, true, false>(chunk, sums);
+  if (chunk.shadow) return watch_as<T, kLines, false, true, true>(chunk, sums);
+  if (chunk.seals) return watch_as<double, kLines, true, false, true>(chunk, sums);
   watch_as<RealOf<T>, kLines, true, false, false>(chunk, sums);
 }
 

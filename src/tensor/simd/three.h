@@ -14,7 +14,6 @@
 // - That rounding is random, with a seed for each step. If a gate or a site tensor were rounded
 //   in the same way each time that it recurs, the errors would add up.
 //
-// Runs in single and in double precision choose by the same rule, so the one measures the other.
 #pragma once
 
 #include "tensor/matrix_product.h"

@@ -10,7 +10,7 @@
 namespace harrow::testing {
 namespace {
 
-constexpr ElementType kComplexTypes[] = {ElementType::kComplex128, ElementType::kComplex64};
+constexpr ElementType kComplexTypes[] = {ElementType::kComplex128};
 
 void with_every_instruction_set(const std::function<void()>& check) {
   for (std::int64_t rest = hwy::SupportedTargets(); rest != 0; rest &= rest - 1) {
@@ -85,8 +85,7 @@ TEST(Three, AStepAddsNoTraceOfTheConjugate) {
         for (std::uint64_t i = 0; i < matrix.size(); ++i) {
           const Precise value = true_value(result, i, type);
           ASSERT_EQ(true_value(result, matrix.size() + i, type), value * Precise(0, 1));
-          ASSERT_LE(std::abs(value - Precise(matrix[i])),
-                    tolerance_in(type, 0x1p-51) * std::abs(matrix[i]));
+          ASSERT_LE(std::abs(value - Precise(matrix[i])), 0x1p-51 * std::abs(matrix[i]));
         }
       }
     });

@@ -1,4 +1,4 @@
-// Part of simd.cc: vectors of floats or doubles. They are the compiler's own, because the kernels
+// Part of simd.cc: vectors of doubles. They are the compiler's own, because the kernels
 // need fixed shuffles of any width and an alternating multiply-add, which Highway 1.0 lacks.
 
 constexpr std::size_t kVectorBytes = HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL ? 64
@@ -60,11 +60,7 @@ HWY_INLINE V swap_parts(V vector) {
 template <class V>
 HWY_INLINE V multiply_add(V a, V b, V c) {
 #ifdef HARROW_INTRINSIC
-  if constexpr (sizeof(a[0]) == sizeof(float)) {
-    return HARROW_INTRINSIC(fmadd_ps)(a, b, c);
-  } else {
-    return HARROW_INTRINSIC(fmadd_pd)(a, b, c);
-  }
+  return HARROW_INTRINSIC(fmadd_pd)(a, b, c);
 #else
   return a * b + c;
 #endif
@@ -73,11 +69,7 @@ HWY_INLINE V multiply_add(V a, V b, V c) {
 template <class V>
 HWY_INLINE V multiply_alternate(V a, V b, V c) {
 #ifdef HARROW_INTRINSIC
-  if constexpr (sizeof(a[0]) == sizeof(float)) {
-    return HARROW_INTRINSIC(fmaddsub_ps)(a, b, c);
-  } else {
-    return HARROW_INTRINSIC(fmaddsub_pd)(a, b, c);
-  }
+  return HARROW_INTRINSIC(fmaddsub_pd)(a, b, c);
 #else
   for (std::size_t place = 0; place < kNumbersIn<V>; place += 2) c[place] = -c[place];
   return a * b + c;
@@ -88,17 +80,13 @@ HWY_INLINE V multiply_alternate(V a, V b, V c) {
 template <class Real>
 HWY_INLINE Vector<Real> broadcast_pair(const std::complex<Real>* pair) {
   const auto* const bytes = reinterpret_cast<const std::byte*>(pair);
-  if constexpr (sizeof(Real) == sizeof(float)) {
-    return Vector<Real>(broadcast(load<double>(bytes)));
-  } else {
 #if HWY_TARGET == HWY_AVX3 || HWY_TARGET == HWY_AVX3_DL
-    return _mm512_broadcast_f64x2(load<__m128d>(bytes));
+  return _mm512_broadcast_f64x2(load<__m128d>(bytes));
 #elif HWY_TARGET == HWY_AVX2
-    return _mm256_broadcast_pd(reinterpret_cast<const __m128d*>(bytes));
+  return _mm256_broadcast_pd(reinterpret_cast<const __m128d*>(bytes));
 #else
-    return load<Vector<Real>>(bytes);
+  return load<Vector<Real>>(bytes);
 #endif
-  }
 }
 
 // Stores to aligned memory, past the caches.
@@ -180,9 +168,8 @@ HWY_INLINE V alternate(V a, V b, std::index_sequence<kPlaces...>) {
 template <std::size_t kDistance = 1, class V, std::size_t kSide>
 HWY_INLINE void transpose(V (&lines)[kSide]) {
   constexpr std::size_t kUnitBytes = kDistance * sizeof(V) / kSide;
-  using Number = std::conditional_t<kUnitBytes == sizeof(float), float, double>;
-  using Numbers = Vector<Number, sizeof(V)>;
-  constexpr std::size_t kUnit = kUnitBytes / sizeof(Number);
+  using Numbers = Vector<double, sizeof(V)>;
+  constexpr std::size_t kUnit = kUnitBytes / sizeof(double);
   constexpr std::make_index_sequence<kNumbersIn<Numbers>> kPlaces;
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kSide; ++i) {

@@ -54,13 +54,7 @@ inline std::vector<Complex> random_values(std::uint64_t count, Random& random) {
   return values;
 }
 
-inline constexpr ElementType kAllTypes[] = {ElementType::kComplex128, ElementType::kFloat64,
-                                            ElementType::kComplex64, ElementType::kFloat32};
-
-// What a tolerance for doubles becomes in this type.
-inline double tolerance_in(ElementType type, double for_doubles) {
-  return is_single(type) ? 0x1p29 * for_doubles : for_doubles;
-}
+inline constexpr ElementType kAllTypes[] = {ElementType::kComplex128, ElementType::kFloat64};
 
 // Elements of any type, from the start of a cache line. They are NaN until they are given values.
 class Elements {

@@ -110,7 +110,7 @@ double noise_of(const Dither& dither) {
 bool cover_any_underflow(std::span<Row> rows, const Dither& dither, std::int64_t boost_log2) {
   if (!take_underflow_flag()) return false;
   if (!dither.checks()) return true;
-  const double floor = range_of(ElementType::kFloat64).floor * power_of_two(boost_log2);
+  const double floor = kRange.floor * power_of_two(boost_log2);
   simd(ElementType::kFloat64).add_floor(std::as_writable_bytes(rows), floor, dither);
   take_underflow_flag();
   return true;
