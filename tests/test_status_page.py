@@ -98,6 +98,17 @@ def test_the_jobs_of_a_sweep_share_a_row_until_it_is_opened(cluster, client, pag
     assert page.texts(".sweep .answer") == ["2"] * 10
 
 
+def test_the_parts_of_an_observable_are_one_row_without_a_value(cluster, client, page):
+    for name in ["energy-1 (part)"] * 3 + ["energy-2 (part)"]:
+        finished_job(client, name=name, owner="mira")
+    page.open(url_of(cluster), client.issue_token("mira").token)
+    assert "3 parts" in page.wait_for(".sweep", "energy-1")
+    assert sorted(page.texts(".sweep b")) == ["energy-1", "energy-2"]
+
+    page.click(".sweep .line")
+    assert page.wait_for(".sweep .job", "(part)") and not page.texts(".answer")
+
+
 def test_a_user_sees_only_their_own_jobs_until_their_token_is_revoked(cluster, client, page):
     finished_job(client, name="of-grace", owner="grace")
     other = submit_endless_job(client, name="of-emmy", owner="emmy")

@@ -1,7 +1,7 @@
 // The lists of jobs: running, waiting in the order of their expected starts, and ended.
 import { classes, element, percent } from "./dom.js";
 import { jobDetails } from "./job_details.js";
-import { bySweep, inRows, patternOf, sweepOf } from "./sweeps.js";
+import { bySweep, inRows, isPart, patternOf, sweepOf } from "./sweeps.js";
 import { DIGITS_IN_ROW, ROWS_SHOWN } from "./tunables.js";
 import { answer, clock, count, duration, hueOf, number, soon, titleOf } from "./words.js";
 
@@ -56,7 +56,7 @@ function row(job, nodes, view) {
     "button",
     { class: "line", "data-job": job.id, "aria-expanded": chosen },
     nameCell(titleOf(job), job.owner),
-    job.result
+    job.result && !isPart(job)
       ? element("span", { class: "answer" }, answer(job.result, DIGITS_IN_ROW))
       : progress(job.fraction_done),
     element("span", { class: "marks" }, marks(job, nodes)),
@@ -92,6 +92,7 @@ function sweepRow(title, jobs, { sweeps, nodesByJob }, view) {
   const states = [...new Set(jobs.map((job) => job.state))];
   const inState = (state) => number(jobs.filter((job) => job.state === state).length);
   const inexact = jobs.filter((job) => job.result?.inexact).length;
+  const size = isPart(first) ? count(all.length, "part") : `a sweep of ${number(all.length)}`;
   const line = element(
     "button",
     { class: "line", "data-open": key, "aria-expanded": open },
@@ -103,7 +104,7 @@ function sweepRow(title, jobs, { sweeps, nodesByJob }, view) {
       states.map((state) => mark(state, `${inState(state)} ${state}`)),
       inexact && mark("warn", `${number(inexact)} inexact`),
     ),
-    element("span", { class: "timing quiet" }, `a sweep of ${number(all.length)}`),
+    element("span", { class: "timing quiet" }, size),
   );
   const members = jobs.filter((job) => open || job.id === view.job).map((job) => [job]);
   const draw = ([job]) => row(job, nodesByJob.get(job.id), view);
@@ -121,7 +122,7 @@ function list({ title, states, rank }, jobs, context, view) {
   if (all.length === 0) return null;
   all.sort((one, other) => rank(one) - rank(other));
   const draw = (some) =>
-    some.length > 1
+    some.length > 1 || isPart(some[0])
       ? sweepRow(title, some, context, view)
       : row(some[0], context.nodesByJob.get(some[0].id), view);
   return element(
