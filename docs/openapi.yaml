@@ -691,6 +691,8 @@ components:
         exp2: {type: integer}
         error_estimate: {type: [number, "null"], description: Relative. Null if it is infinite.}
         log2_error: {type: [number, "null"], description: "log2 of the same error, not relative. Null if that is 0, or if both are infinite."}
+        tolerance: {type: [number, "null"], description: "The job's. Null if it is infinite."}
+        log2_atol: {type: [number, "null"], description: "log2 of the job's atol * 2^atol_exp2. Null if that is 0 or infinite, or an older release accepted the job."}
         assurance: {enum: [bounded, certified, measured, unchecked], description: How the estimate was found (accuracy.md).}
         precision: {enum: [double, wide], description: The arithmetic that gave the result (wide-arithmetic.md).}
         low_parts:
@@ -715,6 +717,7 @@ components:
             error_of_inexact: {type: [number, "null"], description: "The worst of those, relative to itself. Null if it is infinite."}
             least_error_of_inexact: {type: [number, "null"], description: "The best of those, relative to itself. Null if it is infinite, or an older release made the result."}
             log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
+            log2_error_within_atol: {type: [number, "null"], description: "The largest absolute error of the problems that pass only by the atol. Null if there are none, or it is not known."}
             error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
         samples:
           type: [object, "null"]

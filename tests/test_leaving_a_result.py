@@ -384,22 +384,82 @@ def test_an_alarm_for_a_few_lost_digits_names_cancellation_too():
     assert "terms are larger than their sum" in reason_of_loss("it", "cancellation", 1e-8)
 
 
-@pytest.mark.parametrize("weights", [[1e-35, 1], [1, 1], [1, 1e20]])
-def test_an_atol_grows_with_the_weights_and_the_estimate_shows_the_error(weights):
-    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
-    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-12)
-    total = (z * weights).sum()
-    due = 1.8 * weights[0] + 0.3 * math.fsum(rows[1]) * weights[1]
-    assert abs(float(total) - due) <= total.error_estimate * abs(float(total))
-    assert total.error_estimate * abs(float(total)) <= 1e-12 * sum(weights)
+ROWS = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: see measurements/answers-as-used.md")
-def test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise():
-    rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
-    z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t", atol=1e-9)
-    try:
-        total = float((z * [1, 1e20]).sum())
-    except harrow.Inexact:
-        return
-    assert total == pytest.approx(1.8 + 0.3 * math.fsum(rows[1]) * 1e20)
+def accepted(scale=1.0, **options):
+    """1.8, and a zero that passes only by the `atol`."""
+    return harrow.contract([ROWS * scale, np.full((2, 3), 0.3)], ["ti", "ti"], "t", **options)
+
+
+@pytest.mark.parametrize("weights", [[1e-35, 1], [1, 1], [0, -3], [1e20, 1e20]])
+def test_a_weighted_sum_is_within_its_tolerance_or_the_atol(weights):
+    total = (accepted(atol=1e-12) * weights).sum()
+    due = 1.8 * weights[0] + 0.3 * math.fsum(ROWS[1]) * weights[1]
+    error = total.error_estimate * abs(float(total))
+    assert abs(float(total) - due) <= error <= max(1e-12, 1e-10 * abs(due))
+
+
+WEIGHINGS_OF_AN_ACCEPTED_ZERO = {
+    **{
+        name: WEIGHINGS[name]
+        for name in ("matmul", "dot", "vdot", "inner", "tensordot", "np.einsum", "operators")
+    },
+    "a loop": lambda w, z: sum(weight * one for weight, one in zip(w, z, strict=True)),
+    "a list": lambda w, z: (z[0] * 0 + [list(z), list(z)] * (w + 0 * z[0])).sum() / 2,
+    "a quotient": lambda w, z: (z / (1 / w)).sum(),
+    "results as weights": lambda w, z: (z * (w + 0 * z[0])).sum(),
+    "results as divisors": lambda w, z: (z / (1 / w + 0 * z[0])).sum(),
+    "a pickle": lambda w, z: (w * pickle.loads(pickle.dumps(z))).sum(),
+}
+
+
+@pytest.mark.parametrize("way", WEIGHINGS_OF_AN_ACCEPTED_ZERO)
+def test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise(way):
+    z, weigh = accepted(atol=1e-9), WEIGHINGS_OF_AN_ACCEPTED_ZERO[way]
+    assert float(weigh(np.array([1e-9, 100]), z)) == pytest.approx(1.8e-9, abs=1e-12)
+    with pytest.raises(harrow.Inexact, match="`atol` has accepted"):
+        float(weigh(np.array([1, 1e20]), z))
+
+
+ONE_ZERO = [ROWS[1], np.full(3, 0.3)], "ii"
+ACCEPTED_ZEROS = {
+    "a number": lambda **options: harrow.contract(*ONE_ZERO, **options),
+    "a problem": lambda **options: accepted(**options)[1],
+    "beside a large one": lambda **options: accepted([[1e10], [1]], **options)[1],
+    "a sample": lambda **options: harrow.contract_many([ROWS, ONE_ZERO[0][1]], "ii", **options)[1],
+    "an environment": lambda **options: harrow.contract(
+        [*ONE_ZERO[0], 1.0], ["i", "i", ""], environments=True, **options
+    ).environments[2],
+    "of a result": lambda **options: harrow.contract(
+        [poor(ROWS[1]), ONE_ZERO[0][1]], "ii", **options
+    ),
+}
+
+
+@pytest.mark.parametrize("kind", ACCEPTED_ZEROS)
+def test_every_job_remembers_its_atol(kind, where):
+    zero = ACCEPTED_ZEROS[kind](atol=1e-9, **where)
+    assert abs(float(zero)) < 1e-12 and abs(float(100 * zero)) < 1e-10
+    with pytest.raises(harrow.Inexact) as alarm:
+        float(1.8 + 1e20 * zero)
+    assert alarm.value.result.error_estimate > 1 and np.isfinite(alarm.value.result.value)
+
+
+def test_also_if_it_is_picked_up_by_name(client):
+    client.submit(*ONE_ZERO, atol=1e-9, name="accepted zero").result()
+    zero = client.job("accepted zero").result()
+    assert abs(float(100 * zero)) < 1e-10
+    with pytest.raises(harrow.Inexact):
+        float(1e20 * zero)
+
+
+@pytest.mark.parametrize("scale", [1e-50, 1, 1e50])
+def test_an_atol_that_is_a_share_of_a_norm_serves_the_normalised_values(scale):
+    norm = accepted(scale, atol=scale)[0]
+    z = accepted(scale, atol=1e-12 * norm)
+    for ratio in z / norm, abs(z) ** 2 / norm**2, z * z[0] / norm / norm, z / z.sum():
+        assert [float(one) for one in ratio] == pytest.approx([1, 0], abs=1e-14)
+        with pytest.raises(harrow.Inexact):
+            float((ratio * [1, 1e30]).sum())
+    assert (1e6 * z).value == pytest.approx([1.8e6 * scale, 0], abs=1e-8 * scale)

@@ -46,17 +46,32 @@ The test's model calls that entry unbounded too, and had never checked its digit
 The cost: all entries of one tensor have the error of its largest, so one below that error is no divisor, and has no logarithm, even if it is right.
 The logarithm of a whole job whose error is proved is still given, since nothing cancels in it. After indexing or arithmetic it raises. An error for each entry of such a job would cure that.
 
+## An `atol` that grew with the weights
+
+With `atol=1e-9`, `float((z * [1, 1e20]).sum())` gave the noise of a zero times 1e20, and only `error_estimate` showed it. Now every error that missed the tolerance is a doubt, whether its problem failed or passed by `atol`. The latter come with an allowance, which no factor enlarges.
+A result's JSON states its job's `atol`, so one that is picked up by name is judged alike. A job that an older release accepted has none, and behaves as before.
+
+| what the allowance does in a product | why not |
+|---|---|
+| It grows with the factor, as before. | That is the wrong number. |
+| It grows only with a factor that is the same for the whole batch. | `sum(w * x for w, x in zip(weights, z))` has only such factors. |
+| It grows only with a factor that is a result. | Weights may be results too. |
+| It never changes. | After `atol=1e-12 * norm` with a norm of 1e-50, `z / norm` raises. With a norm of 1e50, any weights pass. |
+| **It never changes, but a quotient by a result is allowed the tolerance, or the `atol` over a divisor above 1.** | |
+
+The cost: `1000 * zero` raises if the `atol` was only 100 times its error, and so may `z / norm.value`. And `float((p * np.exp(-40 * N)).sum())` is still 3.3e-33 for 1.8e-35, which is within its `atol` of 1e-12.
+
+All problems of a job used to be given the error of the largest, once one had passed by `atol`. So a zero beside 1e10 seemed to be beyond its `atol`. The engine now reports the worst absolute error of such problems by itself.
+
 ## What is left
 
 **`float(a - b)` of two sound results raises nothing, and should not.** It is right to the tolerance of its terms, which is what an `atol` would ask for, and arithmetic has no `atol`.
 An alarm would stop every residual and connected correlator.
 
-**An `atol` grows with the weights.** With `atol=1e-12`, `float((p * np.exp(-40 * N)).sum())` is 3.3e-33 for 1.8e-35, in both formats, and only `error_estimate` shows it. `einsum` of the same raises.
-That error is 21 orders below what was accepted, and the sum cannot be told from the weight of the forbidden states, which is what an `atol` is given for. The manual now promises `atol` times the sum of the weights' sizes, and a test holds it to that.
-Weights of 1e20 still lift the noise above the plain `atol` with no alarm (`test_weights_that_enlarge_a_zero_which_an_atol_has_accepted_raise`, an expected failure).
-Holding each outcome to the plain `atol` was not built. It would stop `z / norm` after `atol=1e-12 * norm` for any small norm, and a job's summary does not state its `atol`, so a result that is picked up by name could not be judged.
+**numpy does not look into lists.** `np.dot([p, p], weights)` is `np.dot` of `.value`, as is any other package's use of a result. Each number is within its batch's tolerance when it leaves.
+numpy asks for it exactly as for `np.asarray(p)`, so refusing it would also stop plots and `np.testing`. Giving the zeros as exact 0 was not built: a true 3e-17 times 1e20 is as wrong as 0 as it is as noise.
 
-**numpy does not look into lists.** `np.dot([p, p], weights)` is `np.dot` of `.value`, as is any other package's use of a result.
+**A small entry of one tensor has the error of the largest,** and arithmetic that enlarges it raises nothing, as for `a - b`.
 
 **Cost.** For a complex result of 2048 × 2048 (64 MiB), with allocations traced on a busy machine:
 

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .network import Labels, Structure
-from .problems import precision_of, unless_inexact, with_own_verdicts
+from .problems import atol_of, precision_of, unless_inexact, with_own_verdicts
 from .result import Result, Stats
 from .sweeps.means import Legend
 from .values.entries import normalised, quiet
@@ -56,7 +56,7 @@ def _as_readings(
     result = with_own_verdicts(
         entries, verdicts, verdicts > 0, [0], summary["assurance"], None, remedy
     )
-    return result._with(stats=Stats(summary["stats"]))
+    return result._with(stats=Stats(summary["stats"]), _atol=atol_of(summary))
 
 
 def as_given(environments: list[Result], structure: Structure | None) -> tuple[Result, ...]:
@@ -77,7 +77,7 @@ def _with_labels(environment: Result, axes: Labels, sizes: Mapping[Hashable, int
         environment.assurance,
         labels=tuple(axes) if len(set(axes)) == len(axes) else None,
         _log2_error=environment._shared.log2_error,
-    )
+    )._with(_atol=environment._atol)
 
 
 def _outputs(summary: dict[str, Any], content: bytes) -> Iterator[Result]:
@@ -96,4 +96,4 @@ def _outputs(summary: dict[str, Any], content: bytes) -> Iterator[Result]:
             Stats(),
             summary["assurance"],
             _log2_error=float(log2_error) if math.isfinite(log2_error) else None,
-        )
+        )._with(_atol=atol_of(summary))

@@ -187,7 +187,7 @@ def _exact_if_small(
     """
 
     def is_small(one: Result) -> bool:
-        return bool(np.all(abs(one) * (1 + one.error_estimate) < 2**53))
+        return bool(np.all(abs(one._with(_atol=None)) * (1 + one.error_estimate) < 2**53))
 
     options = {name: one for name, one in options.items() if name not in _OPTIONS_OF_ONE_JOB}
     sizes = [np.abs(np.asarray(array, float)) for array in arrays]

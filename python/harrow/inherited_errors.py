@@ -80,6 +80,7 @@ class InheritedErrors:
         assurance = weakest_assurance(one.assurance for one in (value, *self.found.values()))
         result = Result._of(None, entries, value._are_problems, assurance, value.labels)
         result = result._with(stats=Stats.total([value.stats, stats]), precision=value.precision)
+        result = result._with(_atol=value._atol)
         if alarm:
             raise Inexact(result._accepted(), alarm.cause, alarm.reason)
         if failed.any() and not value._are_problems:

@@ -162,4 +162,4 @@ def _merged(
     assurance = weakest_assurance([first.assurance, second.assurance])
     stats = Stats.total([first.stats, second.stats])
     result = of_problems(entries, assurance, first.labels)
-    return result._with(stats=stats, precision="wide", _losses=losses)
+    return result._with(stats=stats, precision="wide", _losses=losses, _atol=first._atol)

@@ -12,10 +12,10 @@ from .errors import Inexact
 from .network import Structure
 from .old_pickles import Stored
 from .result import Result, Stats, of_problems
-from .values.entries import Entries, Mask, Selection, log2_of, normalised, quiet
+from .values.entries import Atol, Entries, Mask, Selection, log2_of, normalised, quiet
 from .values.low_parts import LowParts
 from .values.numbers import Losses
-from .values.rule import inexact, with_failures
+from .values.rule import LOG2_TOLERANCE, inexact, with_failures
 from .values.shared import Shared
 from .zeros import are_zeros_of_job, are_zeros_of_samples
 
@@ -53,10 +53,13 @@ def checked_result(
         own_axes = tuple(axis for axis in range(mantissa.ndim) if axis not in found["axes"])
         error = _figure(found["error_of_others"]) + rounding
         shared = replace(shared, own_axes=own_axes, error_of_problems=error)
+        if (within := found.get("log2_error_within_atol")) is not None:
+            error = min(error, _figure(summary["tolerance"]) + rounding)
+            shared = replace(shared, error_of_problems=error, log2_error_within_atol=within)
         if found["inexact"]:
             entries, losses = _with_verdicts(summary, shared)
     result = Result._of(shared, entries, bool(found), summary["assurance"], labels)
-    result = result._with(stats=Stats(summary["stats"]), _losses=losses)
+    result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol_of(summary))
     result = result._with(precision=precision_of(summary), _low_parts=low_parts)
     return result if found else unless_inexact(summary, result)
 
@@ -64,6 +67,17 @@ def checked_result(
 def precision_of(summary: dict[str, Any]) -> str:
     """An earlier release has only doubles."""
     return str(summary.get("precision", "double"))
+
+
+def atol_of(summary: dict[str, Any]) -> Atol | None:
+    if (log2_atol := summary.get("log2_atol")) is None:
+        return None
+    return as_atol(log2_atol, _figure(summary["tolerance"]))
+
+
+def as_atol(log2_atol: float, tolerance: float) -> Atol:
+    """Arithmetic is in doubles, so it asks for no more than the default tolerance."""
+    return Atol(log2_atol, math.log2(max(tolerance, 2**LOG2_TOLERANCE)))
 
 
 def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
@@ -121,7 +135,7 @@ def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, .
     """The same job's result, with its problems on the first axis, as its alarm then says."""
     entries = result._entries(select)
     sorted_ = of_problems(entries, result.assurance, labels)
-    sorted_ = sorted_._with(stats=result.stats, precision=result.precision)
+    sorted_ = sorted_._with(stats=result.stats, precision=result.precision, _atol=result._atol)
     if not (entries.doubts and result._losses):
         return sorted_
     failure = entries.doubts.failure

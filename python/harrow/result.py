@@ -172,7 +172,7 @@ class Result(Numbers):
         return moved._with(labels=labels)
 
     def _taken(self, select: Selection, labels: Labels | None) -> "Result":
-        taken = self._giving(self._entries(select), labels)
+        taken = self._giving(self._operand(select), labels)
         low_parts = self._low_parts and self._low_parts.taken(select)
         return taken._with(precision=self.precision, _low_parts=low_parts)
 
@@ -215,7 +215,7 @@ class Result(Numbers):
         labels = self.labels and type(self.labels)(
             label for place, label in enumerate(self.labels) if place not in summed
         )
-        total = self._giving(arithmetic.total(self._entries(), axis), labels)
+        total = self._giving(arithmetic.total(self._operand(), axis), labels)
         if not keepdims:
             return total
         shape = [1 if place in summed else size for place, size in enumerate(self.shape)]
@@ -234,7 +234,7 @@ class Result(Numbers):
         return self
 
     def __abs__(self) -> "Result":
-        return self._giving(arithmetic.magnitude(self._entries()), self.labels)
+        return self._giving(arithmetic.magnitude(self._operand()), self.labels)
 
     def __add__(self, other: Any) -> "Result":
         return self._combined(other, arithmetic.add)
@@ -253,7 +253,7 @@ class Result(Numbers):
     __rmul__ = __mul__
 
     def __truediv__(self, other: Any) -> "Result":
-        return self._combined(other, self._quotient)
+        return self._combined(other, self._ratio if isinstance(other, Result) else self._quotient)
 
     def __rtruediv__(self, other: Any) -> "Result":
         return self._combined(other, lambda a, b: self._quotient(b, a))
@@ -263,7 +263,7 @@ class Result(Numbers):
         if not isinstance(exponent, numbers.Real):
             return NotImplemented
         ratio = Fraction(exponent if isinstance(exponent, int | Fraction) else float(exponent))
-        entries = self._entries()
+        entries = self._operand()
         if ratio < 0:
             self._require_digits(entries, entries.mantissa == 0)
         if ratio % 1:
@@ -274,11 +274,14 @@ class Result(Numbers):
         return self._giving(arithmetic.power(entries, ratio), self.labels)
 
     def _part(self, take: Callable[[Any], Any]) -> "Result":
-        return self._giving(arithmetic.part(self._entries(), take), self.labels)
+        return self._giving(arithmetic.part(self._operand(), take), self.labels)
 
     def _quotient(self, a: Entries, b: Entries) -> Entries:
         self._require_digits(b, b.mantissa == 0)
         return arithmetic.divide(a, b)
+
+    def _ratio(self, a: Entries, b: Entries) -> Entries:
+        return rule.as_ratio(self._quotient(a, b), b)
 
     def _require_digits(self, entries: Entries, where: Mask) -> None:
         """An entry that has none must not be blamed for being zero or negative."""
@@ -290,13 +293,13 @@ class Result(Numbers):
         if not isinstance(other, Result):
             return entries_of(other), self.labels or ()
         labels, must_turn = matched(self.labels, other.labels)
-        return (other.transpose(*labels) if must_turn else other)._entries(), labels
+        return (other.transpose(*labels) if must_turn else other)._operand(), labels
 
     def _combined(self, other: Any, operation: Callable[[Entries, Entries], Entries]) -> "Result":
         operand, labels = self._matched(other)
         if operand is None:
             return NotImplemented  # type: ignore[no-any-return]
-        entries = operation(self._entries(), operand)
+        entries = operation(self._operand(), operand)
         results = [self, *instances_in(other, Result)]
         are_problems = any(one._are_problems for one in results)
         if not isinstance(other, Result):  # So are those of a list, or an array times one number.
@@ -337,7 +340,7 @@ class Result(Numbers):
     def _signs_against(self, other: Any) -> Any:
         if (theirs := self._matched(other)[0]) is None:
             return NotImplemented
-        ours = self._entries()
+        ours = self._operand()
         if ours.doubts or theirs.doubts:
             (self - other)._require_signs()
         return arithmetic.signs_of_difference(ours, theirs)

@@ -13,10 +13,10 @@ from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
-from .problems import CAUSES, reason_of_loss, with_own_verdicts
+from .problems import CAUSES, atol_of, reason_of_loss, with_own_verdicts
 from .result import Result, Stats
 from .values import plain_calls
-from .values.entries import normalised, quiet
+from .values.entries import Atol, normalised, quiet
 
 # By their numbers in a record. No sample is certified.
 _ASSURANCES = ("unchecked", "measured", "bounded")
@@ -39,6 +39,7 @@ class Results(Sequence[Result]):
     _structure: Structure | None
     stats: Stats  #: Of the whole job.
     _counting: Counting | None = None
+    _atol: Atol | None = None
 
     def __len__(self) -> int:
         return len(self._records)
@@ -105,21 +106,23 @@ class Results(Sequence[Result]):
     def _together(self) -> Result:
         for sample in np.flatnonzero(self.inexact)[:1]:
             self[sample].log()  # It raises.
-        return _as_problems(self._records, [0, *(axis + 1 for axis in self._axes)], None)
+        axes = [0, *(axis + 1 for axis in self._axes)]
+        return _as_problems(self._records, axes, None)._with(_atol=self._atol)
 
     def _result_of(self, record: Any, name: str) -> Result:
         labels = self._structure.output if self._structure else None
         if self._axes:
             whole = _as_problems(record, self._axes, labels)
             stats = Stats(self.stats, runs=int(record["runs"].max()))
-            return self._proved(whole._with(stats=stats))
+            return self._proved(whole._with(stats=stats, _atol=self._atol))
 
         level, cause, is_wide, _, runs, value, *environments = record.item()
         assurance = _ASSURANCES[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
-        result = result._with(precision=_PRECISIONS[is_wide])
+        result = result._with(precision=_PRECISIONS[is_wide], _atol=self._atol)
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
+            outputs = [one._with(_atol=self._atol) for one in outputs]
             result = result._with(environments=as_given(outputs, self._structure))
         if cause:
             reason = reason_of_loss(f"{name} has lost digits", CAUSES[cause], result.error_estimate)
@@ -148,7 +151,9 @@ def read_samples(
         shapes.append([next(table) for _ in range(axes)])
     shape, axes = summary["samples"]["shape"], summary["samples"]["axes"]
     records = np.frombuffer(content, _record_type(element_type(summary), shapes), math.prod(shape))
-    results = Results(records.reshape(shape), axes, structure, Stats(summary["stats"]), counting)
+    results = Results(
+        records.reshape(shape), axes, structure, Stats(summary["stats"]), counting, atol_of(summary)
+    )
     return results._result_of(results._records, "") if len(axes) == len(shape) else results
 
 

@@ -91,7 +91,8 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   // Environments are excepted: their snapshots would take the memory that the threads need.
   ClusterProfile planned_for = profile;
   if (!submission.plan.environments) planned_for.threads = 1;
-  JobStatus job{.record = {.tolerance = submission.accuracy.tolerance}};
+  JobStatus job{.record = {.tolerance = submission.accuracy.tolerance,
+                           .log2_atol = submission.accuracy.log2_atol()}};
   job.record.shape.runs = 0;
   const auto prepare = [&](Network network, const LeafFile& leaf_file, const Submission& asked) {
     const Bytes free = scratch.free_bytes();

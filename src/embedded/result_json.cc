@@ -23,6 +23,7 @@ json problems_json(const Problems& problems, const JobStatus& job) {
           {"error_of_inexact", problems.error_of_inexact},
           {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
           {"log2_error_of_inexact", problems.log2_error_of_inexact},
+          {"log2_error_within_atol", problems.log2_error_within_atol.value_or(INFINITY)},
           {"error_of_others", problems.error_of_others}};
 }
 
@@ -81,6 +82,8 @@ json result_json(const JobStatus& job) {
                  {"exp2", result.exp2},
                  {"error_estimate", accuracy.error_estimate},
                  {"log2_error", accuracy.log2_error},
+                 {"tolerance", job.record.tolerance},
+                 {"log2_atol", job.record.log2_atol.value_or(-INFINITY)},
                  {"assurance", name_of(accuracy.assurance)},
                  {"precision", name_of(accuracy.precision)},
                  {"low_parts", json()},

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <cstdint>
 #include <limits>
 #include <optional>
@@ -35,6 +36,11 @@ struct AccuracyGoal {
   std::optional<Precision> precision;
 
   static constexpr std::size_t kFirstFields = 4;
+
+  std::optional<double> log2_atol() const {
+    if (!(atol > 0)) return {};
+    return std::log2(atol) + static_cast<double>(atol_exp2);
+  }
 };
 
 enum class Assurance {
@@ -128,6 +134,7 @@ struct Problems {
   // No inexact problem that is not listed has a larger element in the mantissa.
   std::optional<double> largest_unlisted;
   std::optional<double> least_error_of_inexact;  // Over that problem's own largest element.
+  std::optional<double> log2_error_within_atol;  // The worst of those that pass only by `atol`.
 };
 
 // What a job of samples says of them together. Each has its own verdict in the result's file.

@@ -53,7 +53,8 @@ class Overlaps:
             (self._around(operator), accuracy(self._tolerance, abs(self._norm) * scale))
             for operator, scale in operators
         )
-        return [value / self._norm for value in self._jobs.run(tasks, len(operators))]
+        found = self._jobs.run(tasks, len(operators))
+        return [value._with(_atol=None) / self._norm for value in found]  # The caller judges them.
 
 
 def accuracy(tolerance: float, scale: Result | float) -> dict[str, Any]:

@@ -86,7 +86,9 @@ def read_sweep(sweep: Sweep, options: dict[str, Any]) -> Result:
     if sweep.readings:
         return result
     entries = result._entries(lambda numbers: numbers[None])
-    return of_problems(entries, result.assurance, None)._with(stats=result.stats)
+    return of_problems(entries, result.assurance, None)._with(
+        stats=result.stats, _atol=result._atol
+    )
 
 
 class _List:

@@ -16,7 +16,7 @@ import numpy as np
 
 from .doubles import shifted
 from .entries import EXP2_LIMIT, Doubts, Entries, Failure, log2_of, normalised, quiet
-from .rule import inexact, with_poles
+from .rule import allowed, inexact, is_of_atol, with_poles
 
 # Relative. It covers one operation on complex doubles, a division included.
 _LOG2_ROUNDING = math.log2(8 * 2.0**-53)
@@ -48,7 +48,8 @@ def stack(parts: Sequence[Entries]) -> Entries:
     if failure := _failure(parts):
         errors = np.stack([_doubts(one) for one in parts])
         terms = np.stack([_terms(one) for one in parts])
-        doubts = Doubts(errors, terms, np.zeros(mantissa.shape, bool), failure)
+        allowances = np.stack(list(map(allowed, parts))) if _has_allowances(parts) else None
+        doubts = Doubts(errors, terms, np.zeros(mantissa.shape, bool), failure, allowances)
     exp2 = np.stack([one.exp2 for one in parts])
     return Entries(mantissa, exp2, np.stack([one.log2_errors for one in parts]), doubts)
 
@@ -68,7 +69,7 @@ def add(a: Entries, b: Entries) -> Entries:
     exp2 = _exp2_of_sum(np.maximum(_exp2_of_term(a), _exp2_of_term(b)))
     sources = [(a, a.exp2 - exp2), (b, b.exp2 - exp2)]
     sums = _over(a, exp2) + _over(b, exp2)
-    return _outcome(sums, exp2, sources, lambda: np.logaddexp2(_terms(a), _terms(b)))
+    return _outcome(sums, exp2, sources, lambda: np.logaddexp2(_terms(a), _terms(b)), np.logaddexp2)
 
 
 def subtract(a: Entries, b: Entries) -> Entries:
@@ -92,6 +93,7 @@ def total(a: Entries, axis: int | tuple[int, ...] | None) -> Entries:
             np.asarray(np.logaddexp2.reduce(doubts.log2_terms, axis)),
             np.asarray(doubts.are_zeros.all(axis)),
             replace(doubts.failure, is_inherited=True),
+            np.asarray(np.logaddexp2.reduce(allowed(a), axis)) if _has_allowances([a]) else None,
         )
     errors = np.logaddexp2(added(a.log2_errors), rounding)
     return normalised(sums, exp2.reshape(sums.shape), errors, doubts)
@@ -157,8 +159,17 @@ def _sum_in_pairs(terms: Any, axis: int | tuple[int, ...] | None) -> tuple[Any, 
     return np.asarray(rows[0]), roundings
 
 
-def _outcome(mantissa: Any, exp2: Any, sources: list[Source], terms: Callable[[], Any]) -> Entries:
-    """`terms` gives `Doubts.log2_terms`, which only entries with doubts need."""
+def _outcome(
+    mantissa: Any,
+    exp2: Any,
+    sources: list[Source],
+    terms: Callable[[], Any],
+    join: Any = np.maximum,
+) -> Entries:
+    """`terms` gives `Doubts.log2_terms`, which only entries with doubts need.
+
+    `join` gives the allowance from those of two operands.
+    """
     errors = _grown([(one.log2_errors, gain) for one, gain in sources])
     errors = np.logaddexp2(errors, log2_of(mantissa) + _LOG2_ROUNDING)
     operands, doubts = [one for one, _ in sources], None
@@ -168,6 +179,9 @@ def _outcome(mantissa: Any, exp2: Any, sources: list[Source], terms: Callable[[]
             np.asarray(np.fmax(terms(), -math.inf)),
             _zeros_among(operands, np.shape(mantissa)),
             failure,
+            np.asarray(functools.reduce(join, map(allowed, operands)))
+            if _has_allowances(operands)
+            else None,
         )
     return normalised(mantissa, exp2, errors, doubts)
 
@@ -179,11 +193,17 @@ def _grown(errors_and_gains: list[tuple[Any, Any]]) -> Any:
 
 
 def _failure(operands: Sequence[Entries]) -> Failure | None:
-    """The one with the strictest tolerance."""
+    """The one with the strictest tolerance, and the reason of a failed problem if there is one."""
     failures = [one.doubts.failure for one in operands if one.doubts]
     if not failures:
         return None
-    return replace(min(failures, key=lambda one: one.log2_tolerance), is_inherited=True)
+    first = min(failures, key=lambda one: (is_of_atol(one), one.log2_tolerance))
+    strictest = min(one.log2_tolerance for one in failures)
+    return replace(first, log2_tolerance=strictest, is_inherited=True)
+
+
+def _has_allowances(operands: Sequence[Entries]) -> bool:
+    return any(one.doubts and one.doubts.log2_allowed is not None for one in operands)
 
 
 def _zeros_among(operands: list[Entries], shape: tuple[int, ...]) -> Any:

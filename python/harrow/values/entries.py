@@ -42,13 +42,22 @@ class Failure:
 
 
 @dataclass(frozen=True)
+class Atol:
+    """What a job with an absolute tolerance was asked for."""
+
+    log2_atol: float
+    log2_tolerance: float
+
+
+@dataclass(frozen=True)
 class Doubts:
-    """What entries owe to problems that failed their check. The arrays have the entries' shape."""
+    """What entries owe to problems that missed their tolerance. The arrays have their shape."""
 
     log2_errors: Logs  # That part of each entry's error, in the same unit.
     log2_terms: Logs  # Absolute. The size that each entry would have if nothing cancelled.
     are_zeros: Mask  # Which stand for a problem that cancelled to nothing, in its own batch.
     failure: Failure
+    log2_allowed: Logs | None = None  # Absolute. So much of a doubt an `atol` has accepted.
 
 
 @dataclass(frozen=True)
@@ -69,7 +78,8 @@ class Entries:
 
         if doubts := self.doubts:
             errors, terms, zeros = take(doubts.log2_errors, doubts.log2_terms, doubts.are_zeros)
-            doubts = Doubts(errors, terms, zeros, doubts.failure)
+            allowed = None if doubts.log2_allowed is None else take(doubts.log2_allowed)[0]
+            doubts = Doubts(errors, terms, zeros, doubts.failure, allowed)
         mantissa, exp2, errors = take(self.mantissa, self.exp2, self.log2_errors)
         return Entries(mantissa, exp2, errors, doubts)
 

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from ..errors import Inexact
 from . import rule
 from .doubles import in_range
-from .entries import Entries, Mask, Selection, log2_of, normalised, quiet
+from .entries import Atol, Entries, Mask, Selection, log2_of, normalised, quiet
 from .low_parts import LowParts, fractions_of
 from .shared import Shared, in_doubles, lost_on, on_one_exponent
 from .text import LARGEST_HIDDEN_PART, array_text
@@ -45,6 +45,7 @@ class Numbers:
     _are_problems = False  # Each entry must then keep its digits, however small beside the others.
     _losses: Losses | None = None
     _low_parts: LowParts | None = None  # Arithmetic drops them.
+    _atol: Atol | None = None  # Its job's. What is calculated from it has that among its doubts.
     _is_from_alarm = False  # It then raises no second one.
 
     def _with(self: _Self, **attributes: Any) -> _Self:
@@ -72,6 +73,11 @@ class Numbers:
         """Whether or not they are inexact."""
         return self._own.taken(select) if self._own else self._shared.entries(select)
 
+    def _operand(self, select: Selection = np.asarray) -> Entries:
+        """The entries to calculate with."""
+        entries = self._entries(select)
+        return rule.with_atol(entries, self._atol) if self._atol else entries
+
     @functools.cached_property
     def _withheld(self) -> Mask | None:
         """The entries that keep the whole from leaving, if there are any."""
@@ -96,7 +102,7 @@ class Numbers:
         assert self._own and self._own.doubts
         failure = self._own.doubts.failure
         reason = failure.reason
-        if failure.is_inherited:
+        if failure.is_inherited and not rule.is_of_atol(failure):
             reason = f"this was calculated from an inexact result, and needs its digits: {reason}"
         return Inexact(self._accepted(), failure.cause, reason)
 
@@ -106,7 +112,9 @@ class Numbers:
         lost = lost_on(own, shared.exp2, shared.mantissa)
         noise = np.where(lost, shared.log2_noise, own.log2_errors + (own.exp2 - shared.exp2))
         entries = normalised(shared.mantissa, shared.exp2, noise)
-        return self._with(_own=entries, _withheld=None, _losses=None, _is_from_alarm=True)
+        return self._with(
+            _own=entries, _withheld=None, _losses=None, _atol=None, _is_from_alarm=True
+        )
 
     @property
     def _shares_an_exponent(self) -> bool:

@@ -32,7 +32,7 @@ def has_masked_entries(values: Any) -> bool:
 def entries_of(operand: Any) -> Entries | None:
     """Plain numbers are exact, and a sequence may hold results. What is no number gives None."""
     if isinstance(operand, Numbers):
-        return operand._entries()
+        return operand._operand()
     if not is_taken_by_item(operand):
         return arithmetic.exact(operand)
     parts = [part for part in map(entries_of, operand) if part]

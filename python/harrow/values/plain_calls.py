@@ -6,6 +6,7 @@ doubles on its way, as a norm does when it squares 1e-200, so it is then repeate
 """
 
 import contextlib
+import functools
 import math
 import sys
 from collections.abc import Callable, Iterator
@@ -16,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import Inexact
+from . import rule
 from .doubles import TINY, largest, shifted, widened
 from .numbers import Numbers
 from .operands import instances_in
@@ -64,6 +66,7 @@ class _Plain:
     are_problems: bool
     # If it has zeros: their errors (and 0 elsewhere), the tolerance, and what to raise.
     zeros: tuple[NDArray[Any], float, Callable[[], Inexact]] | None
+    result: Numbers
 
 
 def _replaced(values: Any, change: Callable[[Any], Any]) -> Any:
@@ -86,6 +89,9 @@ def call(function: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> 
                 raise alarm()
         elif not _keeps_zeros_small(function, arguments, options, tolerance):
             raise alarm()
+
+    if function in _PRODUCTS:
+        _require_within_atol(function, arguments, options, [one.result for one in results])
 
     def run(convert: Callable[[Any], Any]) -> tuple[Any, bool]:
         """With whether anything overflowed or underflowed."""
@@ -127,10 +133,10 @@ def _plain(one: Any) -> Any:
         return list(map(_plain, one)) if holds_any else one
     value, own = one.value, one._own
     if (inexact := one._inexact()) is None:
-        return _Plain(value, one._are_problems, None)
+        return _Plain(value, one._are_problems, None, one)
     assert own and own.doubts
     errors = shifted(np.exp2(widened(np.where(inexact, own.log2_errors, -math.inf))), own.exp2)
-    return _Plain(value, True, (errors, 2**own.doubts.failure.log2_tolerance, one._alarm))
+    return _Plain(value, True, (errors, 2**own.doubts.failure.log2_tolerance, one._alarm), one)
 
 
 def _leaves(values: Any) -> Iterator[Any]:
@@ -190,18 +196,7 @@ def _keeps_zeros_small(
     if function not in _PRODUCTS or options.get("out") is not None or options.get("returned"):
         return function in _KEEP_ZEROS_SMALL
 
-    def of(size_of: Callable[[_Plain], Any]) -> Any:
-        def size(one: Any) -> Any:
-            if isinstance(one, _Plain):
-                return widened(size_of(one))
-            return one if one is None or one is ... or isinstance(one, str) else np.abs(one)
-
-        places = _PRODUCTS[function]
-        given = [_replaced(one, size) if n in places else one for n, one in enumerate(arguments)]
-        named = {
-            name: _replaced(options[name], size) for name in _NAMES_OF_OPERANDS if name in options
-        }
-        return np.abs(function(*given, **options | named))
+    of = functools.partial(_of_sizes, function, arguments, options)
 
     # By how much the sizes of the terms grow, from the zeros' absence to their worst.
     def sound(one: _Plain) -> Any:
@@ -213,3 +208,51 @@ def _keeps_zeros_small(
     if function in _KEEP_BATCHES:
         scale = np.where(least == 0, least.max(initial=0), least)
     return bool(np.all(np.abs(most - least) <= tolerance * scale))
+
+
+def _require_within_atol(
+    function: Any, arguments: tuple[Any, ...], options: dict[str, Any], results: list[Numbers]
+) -> None:
+    """Raises Inexact if a sum of products enlarges what an `atol` has accepted, as operators do."""
+    errors, allowances = {}, []
+    for result in results:
+        if not (result._atol or (result._own and result._own.doubts)):
+            continue
+        own = result._operand()
+        if own.doubts and (has_any := (allowed := rule.allowed(own)) > -math.inf).any():
+            log2_doubts = np.where(has_any, own.doubts.log2_errors + own.exp2, -math.inf)
+            errors[id(result)] = np.exp2(widened(log2_doubts))
+            allowances.append(np.exp2(widened(allowed)))
+            culprit, log2_tolerance = result._with(_own=own), own.doubts.failure.log2_tolerance
+    if not errors:
+        return
+    options = {
+        name: one for name, one in options.items() if name not in ("out", "returned", "dtype")
+    }
+    least = _of_sizes(function, arguments, options, lambda one: np.abs(one.value))
+    most = _of_sizes(
+        function, arguments, options, lambda one: np.abs(one.value) + errors.get(id(one.result), 0)
+    )
+    # Each term brings its allowance, and the entries of the outcome share them.
+    allowance = sum(max(one.max(), one.sum() / max(np.size(least), 1)) for one in allowances)
+    if not np.all(np.abs(most - least) <= np.maximum(2**log2_tolerance * least, allowance)):
+        raise Inexact(culprit._accepted(), "cancellation", rule.BEYOND_ATOL)
+
+
+def _of_sizes(
+    function: Any,
+    arguments: tuple[Any, ...],
+    options: dict[str, Any],
+    size_of: Callable[[_Plain], Any],
+) -> Any:
+    """A sum of products, with the sizes of all its operands in their place."""
+
+    def size(one: Any) -> Any:
+        if isinstance(one, _Plain):
+            return widened(size_of(one))
+        return one if one is None or one is ... or isinstance(one, str) else np.abs(one)
+
+    places = _PRODUCTS[function]
+    given = [_replaced(one, size) if n in places else one for n, one in enumerate(arguments)]
+    named = {name: _replaced(options[name], size) for name in _NAMES_OF_OPERANDS if name in options}
+    return np.abs(function(*given, **options | named))

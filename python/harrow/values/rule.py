@@ -1,10 +1,13 @@
 """The one rule that says which numbers may leave a result.
 
-A job judges each of its problems. The error of one that passed has been accepted: arithmetic shows
-what becomes of it in `error_estimate`. The error of one that failed is a *doubt*, which arithmetic
-carries along. An entry is *inexact* if its doubt exceeds both the tolerance and the rest of its
-error. No inexact entry leaves by itself. An error without limit is one that nobody has accepted, so
-it is a doubt too: that of a quotient or a logarithm whose divisor or argument may be zero.
+A job judges each of its problems. The error of one that met its tolerance has been accepted:
+arithmetic shows what becomes of it in `error_estimate`. Any other error is a *doubt*, which
+arithmetic carries along. An entry is *inexact* if its doubt exceeds the tolerance, the rest of its
+error, and what an `atol` allows. No inexact entry leaves by itself. An error without limit is a
+doubt too: that of a quotient or a logarithm whose divisor or argument may be zero.
+
+An `atol` is absolute. A factor enlarges a doubt but never its allowance, and each term of a sum
+brings its own. Only a quotient by a result has another unit: see `as_ratio`.
 
 A batch's zeros, such as forbidden amplitudes, are inexact too. They leave only along with their
 batch, and only while they are within the tolerance of its largest sound entry.
@@ -15,7 +18,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from .entries import Doubts, Entries, Failure, Mask, log2_of, may_be_zero, quiet
+from .entries import Atol, Doubts, Entries, Failure, Logs, Mask, log2_of, may_be_zero, quiet
 
 LOG2_TOLERANCE = math.log2(1e-10)  # The default one.
 _LOG2_SLACK = 2.0**-10  # So that roundings take no batch past the error that it passed with.
@@ -25,6 +28,11 @@ _POLE = Failure(
     "value; index the other entries first, or calculate with `.value` to count it as exact",
     LOG2_TOLERANCE,
 )
+BEYOND_ATOL = (
+    "an `atol` has accepted an error that this arithmetic enlarges beyond it; mask the entries "
+    "that should be zero, normalise by dividing by a result and not by a float, or calculate with "
+    "`.value` to count it as exact"
+)
 
 
 @quiet
@@ -33,6 +41,8 @@ def inexact(a: Entries) -> Mask:
         return np.zeros(a.mantissa.shape, bool)
     is_small = doubts.log2_errors <= log2_of(a.mantissa) + doubts.failure.log2_tolerance
     is_minor = (doubts.log2_errors < a.log2_errors - 1) | (doubts.log2_errors == -math.inf)
+    if doubts.log2_allowed is not None:
+        is_small |= doubts.log2_errors + a.exp2 <= doubts.log2_allowed
     return np.asarray(~(is_small | is_minor))
 
 
@@ -44,7 +54,8 @@ def withheld(a: Entries) -> Mask:
         return bad
     scale = doubts.log2_terms.max(initial=-math.inf, where=~bad)
     is_negligible = doubts.log2_errors + a.exp2 <= scale + doubts.failure.log2_tolerance
-    may_pass = np.all(doubts.are_zeros & may_be_zero(a) & is_negligible, where=bad)
+    are_zeros = doubts.are_zeros & (may_be_zero(a) | (allowed(a) > -math.inf))
+    may_pass = np.all(are_zeros & is_negligible, where=bad)
     return np.zeros_like(bad) if may_pass else bad
 
 
@@ -70,15 +81,65 @@ def with_poles(a: Entries, poles: Mask) -> Entries:
         none = np.full(a.mantissa.shape, -math.inf)
         doubts = Doubts(none, a.log2_sizes(), np.zeros(none.shape, bool), _POLE)
     errors = np.where(poles, math.inf, doubts.log2_errors)
-    return replace(a, doubts=replace(doubts, log2_errors=errors))
+    failure = _POLE if is_of_atol(doubts.failure) else doubts.failure
+    return replace(a, doubts=replace(doubts, log2_errors=errors, failure=failure))
+
+
+def is_of_atol(failure: Failure) -> bool:
+    return failure.reason == BEYOND_ATOL
+
+
+def allowed(a: Entries) -> Logs:
+    """log2 of the absolute doubt that each entry may have."""
+    if a.doubts and a.doubts.log2_allowed is not None:
+        return a.doubts.log2_allowed
+    return np.broadcast_to(-math.inf, a.mantissa.shape)
+
+
+@quiet
+def with_atol(a: Entries, atol: Atol) -> Entries:
+    """A job's entries, with a doubt and its allowance for those that have passed only by `atol`."""
+    most = atol.log2_atol + _LOG2_SLACK
+    needy = a.log2_errors > log2_of(a.mantissa) + atol.log2_tolerance
+    needy &= a.log2_errors + a.exp2 <= most
+    if a.doubts:
+        needy &= a.doubts.log2_errors == -math.inf
+    if not needy.any():
+        return a
+    old = a.doubts or Doubts(
+        np.full(a.mantissa.shape, -math.inf),
+        a.log2_sizes(),
+        np.zeros(a.mantissa.shape, bool),
+        Failure("cancellation", BEYOND_ATOL, atol.log2_tolerance),
+    )
+    doubts = replace(
+        old,
+        log2_errors=np.where(needy, a.log2_errors, old.log2_errors),
+        are_zeros=np.asarray(old.are_zeros | needy),
+        log2_allowed=np.where(needy, most, -math.inf),
+    )
+    return replace(a, doubts=doubts)
+
+
+@quiet
+def as_ratio(quotient: Entries, divisor: Entries) -> Entries:
+    """For a quotient by a result, such as `z / norm` after `atol=1e-12 * norm`.
+
+    The `atol` had the unit of `z`. A ratio has none, so the tolerance serves as its absolute error.
+    """
+    if not (doubts := quotient.doubts) or (before := doubts.log2_allowed) is None:
+        return quotient
+    after = np.maximum(before - np.maximum(divisor.log2_sizes(), 0), doubts.failure.log2_tolerance)
+    after = np.where(before > -math.inf, after, before)
+    return replace(quotient, doubts=replace(doubts, log2_allowed=after))
 
 
 @quiet
 def with_failures(a: Entries, failed: Mask, cause: str, reason: str, are_zeros: bool) -> Entries:
     """A job's entries, of which just those that `failed` are inexact.
 
-    A result does not tell its job's tolerance. So the default one stands for it, but no more than
-    the failed problems missed, and for zeros no less than their batch passed with.
+    The default tolerance stands for the job's, but no more than the failed problems missed, and
+    for zeros no less than their batch passed with.
     """
     if not failed.any():
         return a

@@ -29,6 +29,8 @@ class Shared:
     # If it holds problems: the axes within one, and a limit on the error relative to its largest.
     own_axes: tuple[int, ...] | None = None
     error_of_problems: float = math.inf
+    # Those that pass only by an `atol` do not count for it, but have this absolute error at most.
+    log2_error_within_atol: float = -math.inf
 
     @functools.cached_property
     def log2_noise(self) -> float:
@@ -48,7 +50,9 @@ class Shared:
             return self.log2_noise
         sizes = np.abs(self.mantissa).max(self.own_axes, keepdims=True, initial=0)
         with np.errstate(divide="ignore", invalid="ignore"):
-            return np.fmin(np.log2(sizes) + np.log2(self.error_of_problems), self.log2_noise)
+            own = np.log2(sizes) + np.log2(self.error_of_problems)
+            own = np.maximum(own, self.log2_error_within_atol - self.exp2)
+            return np.fmin(own, self.log2_noise)
 
     def entries(self, select: Selection = np.asarray) -> Entries:
         noise = select(np.broadcast_to(self.log2_noise_by_problem, self.mantissa.shape))

@@ -155,6 +155,10 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
     const auto& accuracy = std::get<Accuracy>(verdict);
     if (accuracy.inexactness == Inexactness::kNone) {
       found.error_of_others = std::max(found.error_of_others, accuracy.error_estimate);
+      if (!(accuracy.error_estimate <= checks_.goal.tolerance)) {
+        found.log2_error_within_atol =
+            std::max(found.log2_error_within_atol.value_or(-INFINITY), accuracy.log2_error);
+      }
       continue;
     }
     if (found.inexact++ < kMostListedProblems) {

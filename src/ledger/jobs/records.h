@@ -162,6 +162,7 @@ struct JobRecord {
   std::uint64_t origin = 0;
   // None for an instant job, and for one that was accepted before the cluster had format 9.
   std::optional<StoredSubmission> submission;
+  std::optional<double> log2_atol;  // None if it has no `atol`, or an older release accepted it.
 };
 
 // What a job that has no StoredSubmission goes on with, if its first plan leaves a doubt.

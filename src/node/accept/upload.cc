@@ -96,7 +96,8 @@ JobRecord record_of(const Submission& submission, const Upload& upload) {
           .name = submission.name,
           .priority = submission.priority,
           .tolerance = submission.accuracy.tolerance,
-          .submitted_at = upload.arrived_at};
+          .submitted_at = upload.arrived_at,
+          .log2_atol = submission.accuracy.log2_atol()};
 }
 
 }  // namespace harrow
