@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 import harrow
-from bench.accuracy.biases import lost_sector
+from bench.accuracy.biases import lost_sector, without_diagonals
 from bench.accuracy.plain_numpy import sweep_path
 from bench.workloads.lossy import Field, widen
 from bench.workloads.problem import Problem
@@ -42,15 +42,23 @@ def with_rows(problem: Problem, flops: float) -> Problem:
 )
 def test_a_lost_sector_raises(field: str, bits: float, rounds: int, steps: int) -> None:
     for seed in SEEDS:
-        with pytest.raises(harrow.Inexact):
-            contract(network(field, seed, bits, rounds, steps))
+        problem = network(field, seed, bits, rounds, steps)
+        for form in problem, without_diagonals(problem):
+            with pytest.raises(harrow.Inexact):
+                contract(form)
 
 
 @FIELDS
 @pytest.mark.parametrize("steps", [0, 1, 12])
 def test_a_lost_sector_of_a_large_job_raises(field: str, steps: int) -> None:
+    problem = without_diagonals(network(field, 0, rounds=100, steps=steps))
     with pytest.raises(harrow.Inexact):
-        contract(with_rows(network(field, 0, rounds=100, steps=steps), 1e9))
+        contract(with_rows(problem, 1e9))
+
+
+def test_a_sector_of_a_large_job_that_diagonal_matrices_enlarge_gently_raises() -> None:
+    with pytest.raises(harrow.Inexact):
+        contract(with_rows(network("real", 0, rounds=400, steps=GENTLE_STEPS), 1e9))
 
 
 def test_a_lost_sector_raises_on_a_gang(client: harrow.Client) -> None:
@@ -92,7 +100,7 @@ def test_a_lost_sector_of_one_small_problem_among_others_raises() -> None:
     ],
 )
 def test_a_sector_of_a_large_job_that_is_enlarged_gently_raises(verify: bool | None) -> None:
-    problem = network("real", 0, rounds=400, steps=GENTLE_STEPS)
+    problem = without_diagonals(network("real", 0, rounds=400, steps=GENTLE_STEPS))
     with pytest.raises(harrow.Inexact):
         contract(with_rows(problem, 1e9), verify=verify)
 

@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.accuracy.biases import without_diagonals
 from bench.accuracy.mixing import shrunk_by_mixing
 from bench.accuracy.plain_numpy import sweep_path
 from bench.workloads.lossy import Field
@@ -19,7 +20,8 @@ GENTLE = {"bits": 65, "steps": 60, "depth": 45}
 def expect_alarms(field: str, seeds: range, shape: dict[str, Any], **options: Any) -> None:
     """Each answer lacks a sector of about 3e-10."""
     for seed in seeds:
-        problem = shrunk_by_mixing(Field(field, np.random.default_rng(seed)), **shape)
+        rng = np.random.default_rng(seed)
+        problem = without_diagonals(shrunk_by_mixing(Field(field, rng), **shape))
         path = sweep_path(len(problem.arrays))
         with pytest.raises(harrow.Inexact):
             harrow.contract(

@@ -1,5 +1,6 @@
 """Networks whose roundings go one way, or whose errors hide from a check in low precision."""
 
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -136,6 +137,18 @@ def lost_sector(
             (np.array([1.0, 1, 0, 0]), (len(matrices),)),
         ]
     )
+
+
+def without_diagonals(problem: Problem) -> Problem:
+    """The same terms, with the values of every second bond of a chain in reverse order.
+
+    Harrow would move a diagonal matrix's weights into its neighbours. These stay where they are.
+    """
+    arrays = [
+        np.flip(array, [k for k, label in enumerate(labels) if type(label) is int and label % 2])
+        for array, labels in zip(problem.arrays, problem.inputs, strict=True)
+    ]
+    return replace(problem, arrays=[np.ascontiguousarray(array) for array in arrays])
 
 
 def lost_at_the_last_bits(field: Field, digits: float) -> Problem:

@@ -82,4 +82,12 @@ inline constexpr std::size_t kLongestStretch = 32;
 inline constexpr double kMostOuterProductElements = 1 << 16;
 inline constexpr std::size_t kMostOuterProductAxes = 4;  // The sites of a plaquette.
 
+// For bond_weights.h. Weights of fewer bits in all cannot make a run amplified.
+inline constexpr int kLeastBitsOfAbsorbedWeights = 64;
+// Schmidt values span 53 bits at most. A far steeper gauge may be what keeps a network in range.
+inline constexpr int kSteepestWeightedBondBits = 128, kFarthestWeightedEntryLog2 = 400;
+// These keep it to a fraction of a second, and to a few MiB.
+inline constexpr double kMostElementsToAbsorbWeights = 1 << 22;
+inline constexpr std::size_t kLongestWeightedBond = 64, kMostBondWeights = 1 << 14;
+
 }  // namespace harrow

@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/accuracy.h"
+#include "network/bond_weights.h"
 #include "network/outer_products.h"
 #include "plan/order/tunables.h"
 #include "plan/sectors/tunables.h"
@@ -296,6 +297,8 @@ PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submissio
     if (auto plan = plan_proved_norm(network, leaf_file, submission, planning))
       return {std::move(*plan)};
   }
+  // An environment is a derivative by the tensor as it was given.
+  if (!submission.plan.environments) absorb_bond_weights(network, leaf_file);
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   return Forms(std::move(network), leaf_file, submission, planning).first_that_fits(kRanking);
 }
