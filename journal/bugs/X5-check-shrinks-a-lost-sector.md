@@ -42,6 +42,7 @@ So beside six checks, the distance is divided by the cube of the loudness. Three
 ## What is left
 
 A large job whose sector grows back so gently that neither count rises, or whose gentle steps alternate with steps that shrink white noise. A strict expected failure shows it, and `verify=True` catches it.
+Growth through diagonal matrices [is now seen](../decisions/bond-weights.md), however gentle, down to a bit a step. The rest [has no cure](../decisions/limit-of-a-second-run.md) at the cost of a second run.
 Rounds that are tuned to the loud run's level shrink its sector too. That takes about 30 of them for each ordinary round, and works for only a part of the eight levels.
 
 ## Tests

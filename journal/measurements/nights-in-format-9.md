@@ -42,7 +42,7 @@ These are default settings, on AVX2. All 480 answers were right, to 1e-13. The f
 | the engine's share of the zgemm limit | 0.16, 0.18, 0.17 | 0.39, 0.39, 0.44 | |
 
 So the aim of 2.5 is missed narrowly. `quench-d3`, `quench-d4-cylinder` and `ground-d3-cylinder` take a third run in every night, and none at a5aaf695. That is 3.6 of the night's 50 TFlop, and `quench-d3` ends last.
-Their estimates are below 3e-11, so it is presumably [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md). That was not confirmed.
+Their estimates are below 3e-11, so it is presumably [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md). That was [confirmed and cured](../decisions/bond-weights.md) later.
 
 On another, more disturbed machine, the faster copies and the new passes in sectors were timed by themselves:
 

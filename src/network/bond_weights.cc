@@ -4,6 +4,7 @@
 #include <boost/pending/disjoint_sets.hpp>
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "network/tunables.h"
 
@@ -18,7 +19,7 @@ struct Place {
 
 struct Weight {
   std::size_t tensor = 0;
-  Bits bits;  // Below its largest entry. They are even, so two ends can share them without a tie.
+  Bits bits;  // Below its largest entry. They are even, so that two ends can have equal halves.
 };
 
 // Indices that weights join.
@@ -32,7 +33,7 @@ std::optional<Bits> bits_if_weight(const Network& network, LeafReader& leaves, s
   const Indices& axes = network.inputs[tensor];
   if (axes.empty() || axes.size() > 2) return std::nullopt;
   const std::uint64_t size = network.sizes[axes.front()];
-  if (network.sizes[axes.back()] != size || size > kLongestWeightedBond) return std::nullopt;
+  if (network.sizes[axes.back()] != size || size > kMostValuesOfWeights) return std::nullopt;
   const std::uint64_t stride = axes.size() == 1 ? 1 : size + 1;
   std::vector<double> moduli;
   for (std::uint64_t place = 0; place < leaves.elements(tensor);) {
@@ -58,13 +59,16 @@ std::vector<Bond> weighted_bonds(const Network& network, LeafReader& leaves) {
   boost::disjoint_sets_with_storage<> joined(network.sizes.size());
   std::vector<bool> is_weight(network.inputs.size());
   std::vector<Weight> uneven;
+  std::size_t values = 0;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     std::optional<Bits> bits = bits_if_weight(network, leaves, tensor);
     if (!bits) continue;
     is_weight[tensor] = true;
     joined.union_set(network.inputs[tensor].front(), network.inputs[tensor].back());
-    if (std::ranges::min(*bits) < 0) uneven.push_back({tensor, std::move(*bits)});
-    if (uneven.size() > kMostBondWeights) return {};
+    if (std::ranges::min(*bits) == 0) continue;
+    values += bits->size();
+    if (values > kMostValuesOfWeights) return {};
+    uneven.push_back({tensor, std::move(*bits)});
   }
   std::map<std::size_t, Bond> by_leader;
   for (Weight& weight : uneven) {
@@ -158,8 +162,12 @@ class Gauge {
  private:
   static constexpr std::size_t kWrittenAtOnce = 4096;
 
-  // By axis and value: the largest entry there, in bits below the tensor's largest.
-  using Peaks = std::vector<std::vector<double>>;
+  // Of an end that has half of each weight.
+  struct Peaks {
+    // By axis and value: the largest entry there, in bits below the tensor's largest.
+    std::vector<std::vector<double>> bits;
+    bool cancels_weights = false;  // They have at least halved its largest entry.
+  };
 
   Bits& at(const Place& place) {
     Scaling& scaling = scalings_[place.tensor];
@@ -167,8 +175,6 @@ class Gauge {
     return scaling[place.axis];
   }
 
-  // From equal halves, shifts weight towards the end whose entries are larger. Neither gets more
-  // than all of it.
   void balance() {
     std::map<std::size_t, Peaks> peaks;
     for (const Bond& bond : bonds_) {
@@ -178,39 +184,62 @@ class Gauge {
     }
     for (const Bond& bond : bonds_) {
       const Place first = bond.ends[0], second = bond.ends[1];
-      Bits &ours = at(first), &theirs = at(second);
-      const int top = std::ranges::max(ours);
-      for (std::size_t value = 0; value < ours.size(); ++value) {
-        const double lead =
-            peaks[first.tensor][first.axis][value] - peaks[second.tensor][second.axis][value];
-        if (!std::isfinite(lead)) continue;
-        const int most = top - ours[value];
-        const int shift = std::clamp<int>(std::lround(lead / 2), -most, most);
-        ours[value] -= shift;
-        theirs[value] += shift;
+      const Peaks &ours = peaks[first.tensor], &theirs = peaks[second.tensor];
+      std::vector<double> leads;
+      for (std::size_t value = 0; value < at(first).size(); ++value) {
+        const double lead = ours.bits[first.axis][value] - theirs.bits[second.axis][value];
+        leads.push_back(std::isfinite(lead) ? lead : 0);
+      }
+      // Halving a lone weight could turn one steep step into two gentle ones.
+      if (bond.weights.size() > 1 || (ours.cancels_weights && theirs.cancels_weights)) {
+        divide(bond, leads);
+      } else {
+        keep_whole(bond, std::accumulate(leads.begin(), leads.end(), 0.0));
       }
     }
+  }
+
+  // Shifts weight from equal halves to the end whose entries lead. Neither gets more than all.
+  void divide(const Bond& bond, const std::vector<double>& leads) {
+    Bits &ours = at(bond.ends[0]), &theirs = at(bond.ends[1]);
+    const int top = std::ranges::max(ours);
+    for (std::size_t value = 0; value < ours.size(); ++value) {
+      const int most = top - ours[value];
+      const int shift = std::clamp<int>(std::lround(leads[value] / 2), -most, most);
+      ours[value] -= shift;
+      theirs[value] += shift;
+    }
+  }
+
+  // The end that leads gets it. At a tie it stays where it was.
+  void keep_whole(const Bond& bond, double lead) {
+    const Weight& weight = bond.weights.front();
+    at(bond.ends[0]) = lead > 0 ? weight.bits : Bits();
+    at(bond.ends[1]) = lead < 0 ? weight.bits : Bits();
+    if (lead == 0) at({weight.tensor, 0}).clear();
   }
 
   Peaks peaks_of(std::size_t tensor) {
     const Scaling& scaling = scalings_.at(tensor);
     Peaks peaks;
-    for (const Bits& bits : scaling) peaks.emplace_back(bits.size());
-    double largest = 0;
+    for (const Bits& bits : scaling) peaks.bits.emplace_back(bits.size());
+    double largest = 0, largest_as_given = 0;
     for_each_element(
         network_, leaves_, tensor, scaling, [&](Complex value, int bits, const auto& digits) {
-          const double size =
-              std::ldexp(std::max(std::abs(value.real()), std::abs(value.imag())), bits);
+          const double as_given = std::max(std::abs(value.real()), std::abs(value.imag()));
+          const double size = std::ldexp(as_given, bits);
           largest = std::max(largest, size);
-          for (std::size_t axis = 0; axis < peaks.size(); ++axis) {
-            if (peaks[axis].empty()) continue;
-            double& peak = peaks[axis][digits[axis]];
+          largest_as_given = std::max(largest_as_given, as_given);
+          for (std::size_t axis = 0; axis < scaling.size(); ++axis) {
+            if (scaling[axis].empty()) continue;
+            double& peak = peaks.bits[axis][digits[axis]];
             peak = std::max(peak, size);
           }
         });
-    for (std::vector<double>& of_axis : peaks) {
+    for (std::vector<double>& of_axis : peaks.bits) {
       for (double& peak : of_axis) peak = std::log2(peak / largest);
     }
+    peaks.cancels_weights = 2 * largest <= largest_as_given;
     return peaks;
   }
 
@@ -233,7 +262,6 @@ bool absorb_bond_weights(const Network& network, LeafFile& leaf_file) {
   if (steepness < kLeastBitsOfAbsorbedWeights) return false;
 
   Gauge gauge(network, leaves, std::move(bonds));
-
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile gauged = LeafFile::fresh(scratch.path() / "gauged");
   if (!gauge.write(gauged)) return false;

@@ -101,6 +101,21 @@ TEST_F(Weighted, ABraStaysTheConjugateOfItsKetInAnyOrder) {
   for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(found[5 - i], conjugate(found[i]));
 }
 
+TEST_F(Weighted, ALoneWeightIsHalvedOnlyBetweenEndsThatCancelIt) {
+  const Values weights{1, 1, 0x1p-40}, plain(9, 1),
+      inverse{1, 1, 1, 1, 1, 1, 0x1p20, 0x1p20, 0x1p20};
+  add({0, 4}, plain);
+  add_diagonal(0, 1, weights);
+  add({1, 4}, plain);
+  add({2, 5}, inverse);
+  add_diagonal(2, 3, weights);
+  add({3, 5}, inverse);
+  const std::vector<Values> found = absorbed();
+  for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(found[i], given_[i]);
+  EXPECT_EQ(found[3], plain);
+  EXPECT_EQ(found[5], plain);
+}
+
 TEST_F(Weighted, NothingMovesIfAnEntryWouldLoseDigits) {
   add({0, 2}, {1, 1, 1, 1, 1, 1, 1, 1, 1e-305});
   add_diagonal(0, 1, {1, 1, 1e-30});

@@ -88,6 +88,6 @@ inline constexpr int kLeastBitsOfAbsorbedWeights = 64;
 inline constexpr int kSteepestWeightedBondBits = 128, kFarthestWeightedEntryLog2 = 400;
 // These keep it to a fraction of a second, and to a few MiB.
 inline constexpr double kMostElementsToAbsorbWeights = 1 << 22;
-inline constexpr std::size_t kLongestWeightedBond = 64, kMostBondWeights = 1 << 14;
+inline constexpr std::size_t kMostValuesOfWeights = 1 << 17;
 
 }  // namespace harrow
