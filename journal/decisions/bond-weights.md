@@ -56,4 +56,4 @@ Lost sectors of 400 rounds in a job of 10^9 flops, as wrong answers that passed 
 ## The disguised night
 
 Seven of its jobs took three runs, and one five. Run alone, the eight `compact` circuits do just that, and no loud run is involved. Their gates are [split with rounding](checked-splits.md), so each check is a pair of runs.
-The first pairs were 1e-13 to 8e-13 off, and a pair passes up to 7.8e-13, so `compact-02` needed a second. All eight together take 0.65 TFlop, under 1% of the night. Whole tensors would take two runs, but over 20 times the flops. Nothing was changed.
+The first pairs were 1e-13 to 8e-13 off, and a pair passes up to 7.8e-13, so `compact-02` needed a second. All eight together take 0.63 TFlop, under 1% of the night. Whole tensors would take two runs, but over 20 times the flops. Nothing was changed.
