@@ -214,13 +214,13 @@ bool is_intact(const File& file, const store::ShardName& name, Bytes capture_siz
 
 // Renaming first lets one commit of the file system's journal serve all the syncs. A torn shard
 // under its final name is harmless, since readers check every cell, unless it replaces a good one.
-void keep(File& shard, const Path& path, const Disk& disk) {
+void keep(File& shard, const Path& path, const Disk& disk, store::DurableFolders& folders) {
   store::write_back_in_turns(disk, shard);
-  store::make_folder(path.parent_path());
+  folders.make(path.parent_path());
   if (std::filesystem::exists(path)) shard.sync();
   store::move_file(shard.path(), path);
   shard.sync();
-  store::sync_way_to(path, disk.folder());
+  folders.sync(path.parent_path());
 }
 
 // Fills `file`, and returns the checksums of what it wrote.
@@ -256,6 +256,7 @@ void CaptureStore::add_routes(HttpServer& server) {
     if (!checkpoint || !store::is_safe_name(shard)) throw Refused("that is not a shard's name");
     return folder_of(*checkpoint) / shard;
   };
+  const auto folders = std::make_shared<store::DurableFolders>(disk_.folder());
   server.route(store::upload_route(store::kShardRoute, self_.id, disk_, Disk::Need::kRecomputable),
                [=, this](const HttpRequest& request) {
                  const Path path = path_named_by(request);
@@ -264,7 +265,7 @@ void CaptureStore::add_routes(HttpServer& server) {
                  if (!name || !is_intact(*request.upload, *name, size)) {
                    throw Corrupt("a shard of {} bytes arrived damaged", request.upload->size());
                  }
-                 keep(*request.upload, path, disk_);
+                 keep(*request.upload, path, disk_, *folders);
                  return HttpResponse{};
                });
   server.route({"GET", store::kShardRoute}, [=](const HttpRequest& request) {

@@ -67,6 +67,25 @@ void sync_way_to(const Path& file, const Path& root) {
   }
 }
 
+void DurableFolders::make(const Path& folder) {
+  const std::lock_guard lock(mutex_);
+  if (std::error_code ignored; fs::is_directory(folder, ignored)) return;
+  reachable_.erase(folder);
+  make_folder(folder);
+}
+
+std::size_t DurableFolders::sync(const Path& folder) {
+  constexpr std::size_t kMostRemembered = 64;
+  sync_folder(folder);
+  const std::lock_guard lock(mutex_);
+  if (reachable_.contains(folder)) return 1;
+  sync_way_to(folder, root_);
+  if (reachable_.size() == kMostRemembered) reachable_.clear();
+  reachable_.insert(folder);
+  const Path way = folder.lexically_relative(root_);
+  return 1 + std::ranges::distance(way);
+}
+
 std::vector<Path> entries_of(const Path& folder) {
   std::error_code error;
   std::vector<Path> entries = read_folder(folder, error);

@@ -1,6 +1,8 @@
 // Small things that both stores do with folders, which may vanish under them at any moment.
 #pragma once
 
+#include <mutex>
+#include <set>
 #include <vector>
 
 #include "base/file.h"
@@ -16,6 +18,23 @@ const std::string& checked_name(const JobId& job);
 void make_folder(const Path& folder);  // With its parents.
 void move_file(const Path& from, const Path& to);
 void sync_way_to(const Path& file, const Path& root);  // Syncs each folder from `root` down.
+
+// Folders below a root that each take many durable files. The way to a folder is synced once, and
+// not for each file. For any number of threads.
+class DurableFolders {
+ public:
+  explicit DurableFolders(Path root) : root_(std::move(root)) {}
+
+  // Before a file is put there. The folder may have been removed since it was last made.
+  void make(const Path& folder);
+  // Afterwards. The names of its files then survive a power loss. Returns the number of syncs.
+  std::size_t sync(const Path& folder);
+
+ private:
+  const Path root_;
+  std::mutex mutex_;
+  std::set<Path> reachable_;  // Some of those whose ways were synced since they were made.
+};
 
 // For a node's start, which a full or failing disk must not prevent: the ledger may be waiting for
 // it. Returns false then, and throws Unavailable only for what the operator must put right.

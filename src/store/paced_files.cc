@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/uio.h>
 
+#include <mutex>
+#include <set>
 #include <system_error>
 
 #include "base/cores.h"
@@ -19,6 +21,9 @@ namespace {
 // Of the disk whose writes are all paced. A queue lasts as long as its process.
 std::atomic<dev_t> paced_device;
 std::atomic<DiskQueue*> paced_queue;
+
+std::mutex cached_mutex;
+std::set<Path> cached_paths;
 
 long sleeps_so_far() {
   rusage usage{};
@@ -52,7 +57,8 @@ void take_turn(DiskQueue& queue, const File& file, Bytes offset, Bytes size, Pag
 // The size of a file on the paced disk, while that is not quick.
 std::optional<Bytes> paced_size(const File& file) {
   struct stat status {};
-  if (is_quick(*paced_queue) || ::fstat(file.descriptor(), &status) != 0) return std::nullopt;
+  if (is_quick(*paced_queue) || CachedFiles::holds(file)) return std::nullopt;
+  if (::fstat(file.descriptor(), &status) != 0) return std::nullopt;
   return status.st_dev == paced_device ? std::optional<Bytes>(status.st_size) : std::nullopt;
 }
 
@@ -88,6 +94,34 @@ void pace_all_files(const Disk& disk) {
     if (paced_size(file)) take_turn(*paced_queue, file, offset, size, Pages::kDirty);
   });
   set_read_ahead(fetch_in_turn);
+}
+
+std::unique_ptr<CachedFiles> CachedFiles::admit(const Disk& disk, std::span<const File> files) try {
+  Bytes size = 0;
+  for (const File& file : files) size += file.size();
+  if (size > kCachedFiles.least_window / 2) return nullptr;
+  std::stop_source no_waiting;
+  no_waiting.request_stop();
+  return std::unique_ptr<CachedFiles>(new CachedFiles(disk, files, size, no_waiting.get_token()));
+} catch (const Unavailable&) {
+  return nullptr;
+}
+
+CachedFiles::CachedFiles(const Disk& disk, std::span<const File> files, Bytes size,
+                         std::stop_token stop)
+    : share_(disk.queue("cached"), kCachedFiles, size, stop) {
+  const std::lock_guard lock(cached_mutex);
+  for (const File& file : files) cached_paths.insert(paths_.emplace_back(file.path()));
+}
+
+CachedFiles::~CachedFiles() {
+  const std::lock_guard lock(cached_mutex);
+  for (const Path& path : paths_) cached_paths.erase(path);
+}
+
+bool CachedFiles::holds(const File& file) {
+  const std::lock_guard lock(cached_mutex);
+  return cached_paths.contains(file.path());
 }
 
 void write_back_in_turns(const Disk& disk, const File& file) {

@@ -127,8 +127,11 @@ inline constexpr DiskPace kSavingPace{kShardPatience / 2, kShardPatience, 32 * M
 static_assert(kSavingPace.least_window < kSlowDiskRate * kSavingPace.target.count());
 // Holders take turns at writing shards to it. A sync of the ledger's waits for two or three turns.
 inline constexpr DiskPace kWritingPace{Seconds{0.05}, Seconds{1}, 2 * MiB, 64 * MiB};
+// A host's nodes may leave this much of short-lived files in the page cache, and each node half of
+// it. That is far below what makes the kernel write back, as it does anyway after half a minute.
+inline constexpr DiskPace kCachedFiles{Seconds{1}, Seconds{30}, 256 * MiB, 256 * MiB};
 // Each cluster hashes to one set of these queues, so that its faults seldom delay another's saves.
-// A set takes 64 KiB of the host's memory until it restarts, so there are only this many.
+// A set takes 96 KiB of the host's memory until it restarts, so there are only this many.
 inline constexpr std::uint64_t kQueueSets = 64;
 // From this rate (bytes/s) on, all that the kernel queues for a disk is written within a second.
 inline constexpr double kQuickDiskRate = 250e6;

@@ -56,6 +56,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
   saves_invariants_ = assignment.saves_invariants;
   awaited_step_ = assignment.resumed_at;
   began_at_ = saved_at_ = Clock::now();
+  stopped_when_begun_ = stopped_;
   has_captured_ = false;
   is_restoring_ = assignment.resume_from.has_value();
   if (assignment.resume_from) {
@@ -97,6 +98,7 @@ JobCosts MemberSupervisor::count_costs(const ExecutionStats& so_far) {
 void MemberSupervisor::reached(const Position& position, const ExecutionStats& so_far) {
   speed_limit_.keep(so_far.flops, stop_);
   hang_detection::beat();
+  stopped_ = so_far.checkpointing;
   const Clock::time_point now = Clock::now();
   if (std::exchange(is_restoring_, false)) {
     began_at_ = saved_at_ = now;  // That added no work.
@@ -122,6 +124,7 @@ void MemberSupervisor::reached(const Position& position, const ExecutionStats& s
 void MemberSupervisor::part_way(const Position& position, double share,
                                 const ExecutionStats& so_far) {
   speed_limit_.keep(so_far.flops, stop_);
+  stopped_ = so_far.checkpointing;
   if (Clock::now() - std::max(sampled_at_, headway_sampled_at_) < kTickInterval) return;
   headway_sampled_at_ = Clock::now();
   move_to(position, share);
@@ -201,15 +204,24 @@ bool MemberSupervisor::is_worth_saving(const Position& position) {
   return place_ != Place::kOversized || Clock::now() - saved_at_ >= least_stage_time(position);
 }
 
-// Rank 0 alone keeps the time.
+// Rank 0 alone keeps the time, but any member can put a save off.
 Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
   const Seconds interval = mailbox_.checkpoint_interval();
   // An interval of 0 asks for a checkpoint so that the gang can stop. That leaves the patience
   // alone.
   if (interval > Seconds{0}) patience_ = std::max(interval, kLeastPatienceForAPlace);
   if (mailbox_.capturing()) return Wish::kBusy;
+  const bool is_asked_for = interval == Seconds{0} || captures_ < mailbox_.checkpoints_wanted();
+  if (!is_asked_for && owes_work()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;
   return is_due(position, interval) && !narrow_place_is_near(position) ? Wish::kDue : Wish::kNone;
+}
+
+bool MemberSupervisor::owes_work() const {
+  if (!has_captured_ || skipped_) return false;
+  const Seconds stopped = stopped_ - stopped_when_saved_;
+  const Seconds worked = saved_at_ - began_at_ - (stopped_when_saved_ - stopped_when_begun_);
+  return Clock::now() - saved_at_ - stopped < work_owed(stopped, worked);
 }
 
 bool MemberSupervisor::is_due(const Position& position, Seconds interval) const {
@@ -271,7 +283,9 @@ Bytes MemberSupervisor::room_wanted(Bytes shards) const {
 std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section_sizes) {
   mailbox_.begin_capture();
   saved_at_ = Clock::now();
+  stopped_when_saved_ = stopped_;
   has_captured_ = true;
+  saving_ = std::make_shared<SavingTurn>(parts_.disk);
   try {
     std::vector<File> files;
     Bytes shards = 0;
@@ -281,6 +295,8 @@ std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section
       shards += shard_bytes(size);
     }
     room_for_shards_ = parts_.disk.prove_room(room_wanted(shards), 2 * setup_.members.size());
+    // A gang that has yet to save anything could outrun a slow disk to its end, with all at risk.
+    if (has_saved_) saving_->cache_if_small(files);
     return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
@@ -333,11 +349,10 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
   const std::stop_source abandon;
   abandon_ = position.invariant() ? std::stop_source(std::nostopstate) : abandon;
-  auto saving = std::make_shared<SavingTurn>(parts_.disk);
-  if (image) image->pace_spills(saving);
+  if (image) image->pace_spills(saving_);
   service_.run([&] {
     protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image),
-                              std::move(saving), saved_at_, abandon);
+                              std::move(saving_), saved_at_, abandon);
   });
   // The gang ends with this one. Further work would be thrown away, and its spills slow the save.
   while (!mailbox_.leaving().empty() && mailbox_.capturing() && rest(kStepSampleInterval, stop_)) {
@@ -386,6 +401,7 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
                   join_request_.job, capture.sections.size(),
                   format_bytes(capture.sections.front().size), capture.step, capture.cost.count());
   }
+  if (capture.saved()) has_saved_ = true;
   earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }

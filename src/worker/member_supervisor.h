@@ -52,6 +52,7 @@ class MemberSupervisor : public Supervisor {
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
   Wish wish_by_the_clock(const Position& position);
+  bool owes_work() const;
   bool is_due(const Position& position, Seconds interval) const;
   bool narrow_place_is_near(const Position& position);
   double bytes_to_save(const Position& position, bool within);
@@ -91,6 +92,9 @@ class MemberSupervisor : public Supervisor {
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
   std::atomic<Seconds> earlier_cost_{};
+  std::atomic<bool> has_saved_ = false;  // In any assignment.
+  // How long saves have stopped its work in all: now, at `saved_at_`, and at `began_at_`.
+  Seconds stopped_{}, stopped_when_saved_{}, stopped_when_begun_{};
   std::uint64_t captures_ = 0;
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.
@@ -109,6 +113,7 @@ class MemberSupervisor : public Supervisor {
   // From capture_files() to captured().
   std::deque<store::Discarder> unused_files_;
   std::optional<File> room_for_shards_;
+  std::shared_ptr<SavingTurn> saving_;
   std::string lack_of_room_;
   JobCosts counted_;
   CoreWaits core_waits_;

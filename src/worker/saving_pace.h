@@ -20,6 +20,16 @@ inline Seconds time_between_saves(Seconds interval, Seconds cost, Seconds earlie
   return std::max(interval, std::min(cost + rest, latest));
 }
 
+// A member's work has been `stopped` for so long by its last save, whether for memory or for its
+// disk. For how long it must then go on before the next, if it had `worked` so long at the
+// assignment before. That bounds the share of its time that saves take, whatever the interval.
+// The rest is work at risk, so it is at most half of what has been done, and never long.
+inline Seconds work_owed(Seconds stopped, Seconds worked) {
+  constexpr double kWorkPerStop = 9;
+  if (stopped < kSlowSave) return {};
+  return std::min({kWorkPerStop * stopped, worked, kMostTimeWithARest});
+}
+
 // A checkpoint that is due waits for a place that is at most half as wide, such as the end of a
 // lattice's row. It waits as long as a slow disk would need for the difference, but for no more
 // than a part of the shortest usual notice.

@@ -45,6 +45,16 @@ TEST(SavingPace, ASlowSaveOfTheLastTaskDelaysNoneOfThisOne) {
   EXPECT_EQ(between(0.1, 4, 0), 0.1);
 }
 
+TEST(SavingPace, WorkThatSavesStopHasMostOfTheTimeUnlessThatLeavesMuchUnsaved) {
+  const auto owed = [](double stopped, double worked) {
+    return work_owed(Seconds{stopped}, Seconds{worked}).count();
+  };
+  EXPECT_EQ(owed(0.1, 100), 0);
+  EXPECT_EQ(owed(0.5, 100), 4.5);
+  EXPECT_EQ(owed(13, 100), 7);
+  EXPECT_EQ(owed(13, 2), 2);
+}
+
 TEST(SavingPace, OnlyALargeCheckpointWaitsAndOnlyForAMuchNarrowerPlaceThatIsNear) {
   EXPECT_TRUE(is_worth_waiting(Seconds{2}, 1e9, 0.25e9));
   EXPECT_FALSE(is_worth_waiting(Seconds{2}, 1e9, 0.75e9));

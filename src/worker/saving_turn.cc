@@ -3,7 +3,6 @@
 #include "base/deadline.h"
 #include "schedule/tunables.h"
 #include "store/capture_store.h"
-#include "store/paced_files.h"
 #include "store/tunables.h"
 
 namespace harrow::schedule {
@@ -17,7 +16,7 @@ store::DiskQueue::Turn& SavingTurn::take(Bytes capture_size, const std::stop_tok
 
 bool SavingTurn::admit() {
   const Clock::time_point now = Clock::now();
-  if (now >= spills_from_.load() || store::is_quick(disk_)) return true;
+  if (cached_ || now >= spills_from_.load() || store::is_quick(disk_)) return true;
   if (Clock::time_point first{}; !first_refusal_.compare_exchange_strong(first, now)) {
     held_up_ = now - first;
   }
