@@ -33,6 +33,8 @@ wheel: .venv/wheel.stamp
 test: build .venv/tools.stamp
 	@tools/install-packages chromium chromium-driver
 	ninja -C build -j$(JOBS)
+	@# Or the first clusters would share the disk with the writing of gigabytes of new programs.
+	@sync --file-system build
 	@$(MAKE) --no-print-directory --keep-going --jobs=2 test-programs test-python
 
 test-programs:

@@ -11,6 +11,7 @@ from bench.memory import MemoryWatch
 pytest.register_assert_rewrite("tests.support")
 
 from .failure_logs import pytest_runtest_makereport  # noqa: E402, F401
+from .in_memory import spare_the_disk  # noqa: E402, F401
 from .support import SANITIZED, assert_within_caps  # noqa: E402
 
 # On no processor may a job end before its test has struck it (journal/decisions/speed-limit.md).
