@@ -11,6 +11,10 @@
 namespace harrow::schedule {
 namespace {
 
+// A job's status names a slow member that has cost its gang this share of at least this time.
+constexpr double kToldLoss = 0.2;
+constexpr Seconds kLongStraggling{20};
+
 // If even its slowest member mostly waits, uneven shares would only put more on the others' links.
 bool is_bound_by_links(const Gang& gang) {
   const auto is_elsewhere = [&](const GangMember& member) {
@@ -66,6 +70,25 @@ bool Stragglers::worth_changing_to(const Gang& gang,
   const Seconds left = per_step * (gang.last_step - gang.step + steps_pending);
   const Seconds cost = saved_.policy().regroup_time() + per_step * invariant_steps_at_stake(gang);
   return left * gain > 2 * backed_off(cost, times_rebalanced_);
+}
+
+// It has no figures that change, since each change is a write. A young gang may yet be rebalanced.
+std::string Stragglers::hindrance() const {
+  for (const auto& [epoch, gang] : job_.gangs) {
+    const Seconds age = job_.now - gang.formed_at;
+    if (!gang.has_task() || gang.duplicate || gang.rebalancing || age < kLongStraggling) continue;
+    if (count_slow_members(gang) == 0) continue;
+    const Rooms& rooms = job_.shape.rooms;
+    std::vector<MemberCapacity> capacities = job_.capacities_of(gang.nodes());
+    const auto slowest = std::ranges::max_element(capacities, {}, &MemberCapacity::slowness);
+    const NodeId& node = gang.members[slowest - capacities.begin()].borrowed.node.id;
+    const double at_present = time_for_blocks(rooms, capacities, gang.weights);
+    for (MemberCapacity& capacity : capacities) capacity.slowness = 1;
+    const double sound = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
+    if ((1 - sound / at_present) * std::min(1.0, gang.time_on_blocks / age) < kToldLoss) continue;
+    return fmt::format("it is slowed by node {}, which computes more slowly than the others", node);
+  }
+  return "";
 }
 
 // A gang that ends with its range leaves its successor to compute the invariants again.

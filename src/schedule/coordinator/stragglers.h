@@ -16,6 +16,8 @@ class Stragglers {
   std::size_t count_slow_members(const Gang& gang) const;
   std::size_t spares_worth_asking_for(const Gang& gang) const;
   bool should_rebalance(Gang& gang, std::span<const Borrowed> spares);
+  // For the job's status: a slow member that costs its gang much, and has not been got round.
+  std::string hindrance() const;
 
   void note_pace(Gang& gang);  // When it has finished a range.
   std::vector<Epoch> laggards(Seconds pace = {}) const;

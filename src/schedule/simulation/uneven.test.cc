@@ -120,6 +120,26 @@ TEST_F(Uneven, ASlowMemberGetsFewerBlocksIfThereIsNoSpare) {
   EXPECT_EQ(status().progress.recoveries, 0u);
 }
 
+TEST_F(Uneven, AJobNamesASlowMemberOnlyWhileThatHoldsItBack) {
+  for (const std::uint64_t blocks : {8, 128}) {  // With one block for each, none can be moved.
+    JobShape shape = kOneGang;
+    shape.min_nodes = 8;
+    shape.rooms = {
+        .whole = blocks, .blocks = blocks, .by_allowance = {{MiB, blocks == 8 ? 1u : 64u}}};
+    start({.nodes = 8}, shape);
+    const std::string name = status().gangs.at(0).members.at(2).value;
+    const MachineNumber slow = member(2);
+    slow_down(slow, 3);
+    watch(Seconds{45});
+    if (blocks == 8) {
+      EXPECT_THAT(status().reason, testing::HasSubstr("slowed by node " + name));
+      slow_down(slow, 1);
+      watch(Seconds{10});
+    }
+    EXPECT_EQ(status().reason, "");
+  }
+}
+
 TEST_F(Uneven, ASlowMemberIsSwappedForASpareInOneMove) {
   start({.nodes = 10}, kOneGang);
   const MachineNumber slow = member(0);
