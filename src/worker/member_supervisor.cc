@@ -55,7 +55,7 @@ void MemberSupervisor::begin(const Assignment& assignment) {
   task_ = assignment.task;
   saves_invariants_ = assignment.saves_invariants;
   awaited_step_ = assignment.resumed_at;
-  began_at_ = saved_at_ = Clock::now();
+  began_at_ = saved_at_ = narrow_saved_at_ = Clock::now();
   stopped_when_begun_ = stopped_;
   has_captured_ = false;
   is_restoring_ = assignment.resume_from.has_value();
@@ -182,7 +182,7 @@ Seconds MemberSupervisor::least_stage_time(const Position& position) {
 double MemberSupervisor::bytes_to_save(const Position& position, bool within) {
   const Program& program = plan_.program;
   if (saved_elements_.empty()) saved_elements_ = saved_elements(program);
-  double elements = saved_elements_[position.operation - 1];
+  double elements = position.operation > 0 ? saved_elements_[position.operation - 1] : 0;
   if (within) {
     for (const ValueId result : results_of(program.operations[position.operation])) {
       elements += whole_elements(program.values[result]);
@@ -214,7 +214,22 @@ Supervisor::Wish MemberSupervisor::wish_by_the_clock(const Position& position) {
   const bool is_asked_for = interval == Seconds{0} || captures_ < mailbox_.checkpoints_wanted();
   if (!is_asked_for && owes_work()) return Wish::kBusy;
   if (join_request_.rank != 0) return Wish::kNone;
+  if (is_due_while_narrow(position, interval)) return Wish::kDue;
   return is_due(position, interval) && !narrow_place_is_near(position) ? Wish::kDue : Wish::kNone;
+}
+
+// See schedule/narrow_checkpoint.h. A wide save does not put off the next narrow one, or a job
+// whose rows outlast the interval might never save at the end of one.
+bool MemberSupervisor::is_due_while_narrow(const Position& position, Seconds interval) {
+  if (plan_.slices > 1 || !has_captured_ || skipped_ || place_ != Place::kMarked) return false;
+  const Seconds rest = time_between_saves({}, last_cost_, earlier_cost_, saved_at_ - began_at_);
+  if (Clock::now() - narrow_saved_at_ < interval || Clock::now() - saved_at_ < rest) return false;
+  return is_narrow(position);
+}
+
+// Beside the place of the last checkpoint.
+bool MemberSupervisor::is_narrow(const Position& position) {
+  return !position.within.begun() && 2 * bytes_to_save(position, false) <= last_saved_bytes_;
 }
 
 bool MemberSupervisor::owes_work() const {
@@ -324,6 +339,10 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
   unused_files_.clear();
   room_for_shards_.reset();
   skipped_ = !image;
+  if (image && join_request_.rank == 0 && plan_.slices == 1) {
+    if (is_narrow(position)) narrow_saved_at_ = saved_at_;
+    last_saved_bytes_ = bytes_to_save(position, position.within.begun());
+  }
   // The disks were only ever meant to hold those of the marked places, so no member is to blame.
   const bool unplanned = !image && place_ != Place::kMarked;
   if (unplanned && !position.within.begun()) unmarked_places_fit_ = false;

@@ -54,6 +54,8 @@ class MemberSupervisor : public Supervisor {
   Wish wish_by_the_clock(const Position& position);
   bool owes_work() const;
   bool is_due(const Position& position, Seconds interval) const;
+  bool is_due_while_narrow(const Position& position, Seconds interval);
+  bool is_narrow(const Position& position);
   bool narrow_place_is_near(const Position& position);
   double bytes_to_save(const Position& position, bool within);
   bool is_small_enough(const Position& position);
@@ -87,6 +89,9 @@ class MemberSupervisor : public Supervisor {
   double work_run_ = 0;         // By the gang, since it began.
   Clock::time_point saved_at_;  // When the assignment, or the last capture, began.
   Clock::time_point began_at_;  // This assignment.
+  Clock::time_point
+      narrow_saved_at_;  // Like `saved_at_`, for one at most half as wide as the last.
+  double last_saved_bytes_ = 0;
   double work_at_start_ = 0;
   bool is_restoring_ = false;
   bool has_captured_ = false;         // In this assignment.

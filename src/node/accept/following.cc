@@ -1,11 +1,14 @@
 #include "node/accept/following.h"
 
+#include <spdlog/spdlog.h>
+
 #include <numeric>
 #include <ranges>
 
 #include "node/tunables.h"
 #include "prepare/going_on.h"
 #include "prepare/planning.h"
+#include "schedule/narrow_checkpoint.h"
 #include "schedule/tunables.h"
 
 namespace harrow {
@@ -29,6 +32,40 @@ std::set<CheckpointId> keep_checkpoints(GoingOn& going_on, const schedule::Manif
   if (std::ranges::count(std::views::values(is_served), false) > 0)
     throw Refused("its checkpoint lies within an operation, where no other plan can take over");
   return kept;
+}
+
+Plan plan_from(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
+               const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop) {
+  GoingOn going_on(old);
+  const std::set<CheckpointId> kept = keep_checkpoints(going_on, manifests);
+  const auto make = [&](const ClusterProfile& profile) {
+    return going_on.plan_for(profile, {kTimeToLayOutAgain, stop});
+  };
+  Plan plan = with_nodes_to_spare(
+      plan_for(census.live, {}, make), census.live, {},
+      [&](const ClusterProfile& profile, const PlanOptions&) { return make(profile); });
+  Planning planning;
+  planning.profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); };
+  planning.rates_measured = census.rates.known();
+  planning.disks = census.disks;
+  plan = finish_plan(
+      std::move(plan), [](const Plan& one) { return one.checks; }, {}, planning);
+
+  heirs.clear();
+  for (const Manifest& manifest : std::views::values(manifests)) {
+    std::optional<schedule::Heir>& heir = heirs[manifest.id];
+    if (!kept.contains(manifest.id)) continue;
+    Bequest passed = going_on.pass_on({manifest.position, manifest.inheritance}, plan);
+    const std::uint64_t step = count_steps(plan.program, 0, passed.position.operation);
+    heir = {passed.position, step, std::move(passed.inheritance.value())};
+  }
+  if (need.cause == PlanNeed::Cause::kGrown) {
+    retime(old, gang_profile(census, old.gang_size));
+    const double share = plan.prediction.time / old.prediction.time;
+    if (share > schedule::kMostTimeOfFasterPlan)
+      throw Refused("another layout would take {:.0f}% of the time of its own", 100 * share);
+  }
+  return plan;
 }
 
 }  // namespace
@@ -86,36 +123,20 @@ void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed
 
 Plan plan_to_go_on(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
                    const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop) {
-  GoingOn going_on(old);
-  const std::set<CheckpointId> kept = keep_checkpoints(going_on, manifests);
-  const auto make = [&](const ClusterProfile& profile) {
-    return going_on.plan_for(profile, {kTimeToLayOutAgain, stop});
+  const auto [furthest, narrow] = schedule::choices_among(manifests);
+  const auto go_on_from = [&](const schedule::Manifests& chosen) {
+    Plan plan = plan_from(old, chosen, need, census, heirs, stop);
+    for (const Manifest& manifest : std::views::values(manifests)) heirs.try_emplace(manifest.id);
+    return plan;
   };
-  Plan plan = with_nodes_to_spare(
-      plan_for(census.live, {}, make), census.live, {},
-      [&](const ClusterProfile& profile, const PlanOptions&) { return make(profile); });
-  Planning planning;
-  planning.profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); };
-  planning.rates_measured = census.rates.known();
-  planning.disks = census.disks;
-  plan = finish_plan(
-      std::move(plan), [](const Plan& one) { return one.checks; }, {}, planning);
-
-  heirs.clear();
-  for (const Manifest& manifest : std::views::values(manifests)) {
-    std::optional<schedule::Heir>& heir = heirs[manifest.id];
-    if (!kept.contains(manifest.id)) continue;
-    Bequest passed = going_on.pass_on({manifest.position, manifest.inheritance}, plan);
-    const std::uint64_t step = count_steps(plan.program, 0, passed.position.operation);
-    heir = {passed.position, step, std::move(passed.inheritance.value())};
+  try {
+    return go_on_from(furthest);
+  } catch (const Refused& refusal) {
+    if (need.cause != PlanNeed::Cause::kShrunk || narrow.empty()) throw;
+    spdlog::info("job {}: it falls back on its last narrow checkpoint, since {}",
+                 narrow.begin()->second.id.job, refusal.what());
   }
-  if (need.cause == PlanNeed::Cause::kGrown) {
-    retime(old, gang_profile(census, old.gang_size));
-    const double share = plan.prediction.time / old.prediction.time;
-    if (share > schedule::kMostTimeOfFasterPlan)
-      throw Refused("another layout would take {:.0f}% of the time of its own", 100 * share);
-  }
-  return plan;
+  return go_on_from(narrow);
 }
 
 }  // namespace harrow

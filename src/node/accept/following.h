@@ -27,7 +27,8 @@ void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed
 
 // Another layout of `old`, which takes over its checkpoints as `heirs` then says. Throws Refused if
 // none fits, if a run would lose its work, or if a need for more speed is not met. It changes only
-// the times of `old`.
+// the times of `old`. If a cluster that has shrunk cannot take the furthest checkpoints, it goes on
+// from their narrow stand-ins.
 Plan plan_to_go_on(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
                    const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop);
 

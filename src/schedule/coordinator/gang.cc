@@ -4,6 +4,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "schedule/narrow_checkpoint.h"
 #include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 
@@ -62,10 +63,7 @@ Headway Gang::headway() const {
 }
 
 Bytes Gang::checkpoint_bytes() const {
-  Bytes bytes = 0;
-  if (!assignment.resume_from) return bytes;
-  for (const CapturePlacement& one : assignment.resume_from->captures) bytes += one.size;
-  return bytes;
+  return assignment.resume_from ? bytes_in(*assignment.resume_from) : 0;
 }
 
 void Gang::sample_effort(GangMember& member, Seconds interval) {

@@ -2,6 +2,7 @@
 
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/replanning.h"
+#include "schedule/narrow_checkpoint.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -33,6 +34,7 @@ JobBook::JobBook(const Claim& claim)
       epoch_(claim.epoch),
       plan_(claim.plan),
       entry_(claim.entry),
+      keeps_stand_ins_(claim.entry.following && claim.entry.following->keeps_work),
       done_(claim.done),
       slices_run_(slices_in(entry_.shape, done_)),
       written_{.progress = claim.progress,
@@ -78,19 +80,46 @@ const Manifest* JobBook::find_checkpoint(const CheckpointId& id) const {
   return nullptr;
 }
 
-void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
-  for (const Manifest* older : checkpoints(slot)) {
-    if (!(manifest.position < older->position)) drop_checkpoint(older->slot);
+const Manifest* JobBook::stand_in_for(const Manifest& wide, std::uint64_t slot) const {
+  return keeps_stand_ins_ ? narrow_stand_in(wide, checkpoints(slot)) : nullptr;
+}
+
+// Those that it makes needless, once it is known to be whole.
+std::vector<const Manifest*> JobBook::predecessors(const Manifest& successor,
+                                                   std::uint64_t slot) const {
+  const Manifest* stand_in = stand_in_for(successor, slot);
+  std::vector<const Manifest*> needless = checkpoints(slot);
+  std::erase_if(needless, [&](const Manifest* other) {
+    return other == &successor || other == stand_in || successor.position < other->position;
+  });
+  return needless;
+}
+
+bool JobBook::do_without_stand_ins() {
+  std::set<std::uint64_t> places;
+  for (const auto& [place, manifest] : manifests_) {
+    if (const Manifest* narrow = stand_in_for(manifest, slot_at(place)))
+      places.insert(narrow->slot);
   }
+  for (const std::uint64_t place : places) drop_checkpoint(place);
+  keeps_stand_ins_ = false;
+  return !places.empty();
+}
+
+void JobBook::set_checkpoint(std::uint64_t slot, Manifest manifest) {
+  for (const Manifest* older : predecessors(manifest, slot)) drop_checkpoint(older->slot);
   const std::vector<const Manifest*> ahead = checkpoints(slot);
   if (ahead.size() == kPlacesOfASlot) drop_checkpoint(ahead.back()->slot);
   add_checkpoint(slot, std::move(manifest));
 }
 
-// In a full slot, only the earliest can have been found whole.
+// In a full slot, only the earliest can have been found whole, or the one that it stands in for.
 void JobBook::add_checkpoint(std::uint64_t slot, Manifest manifest) {
   const std::vector<const Manifest*> kept = checkpoints(slot);
-  if (kept.size() == kPlacesOfASlot) drop_checkpoint(kept[kept.size() - 2]->slot);
+  if (kept.size() == kPlacesOfASlot) {
+    const std::size_t second = kept.size() - 2;
+    drop_checkpoint(kept[stand_in_for(*kept[second], slot) ? second - 1 : second]->slot);
+  }
   std::uint64_t place = slot;
   while (manifests_.contains(place)) place += kPlaceStride;
   manifest.slot = place;
@@ -101,15 +130,14 @@ void JobBook::add_checkpoint(std::uint64_t slot, Manifest manifest) {
 void JobBook::drop_predecessors(const CheckpointId& id) {
   const Manifest* successor = find_checkpoint(id);
   if (!successor) return;
-  for (const Manifest* other : checkpoints(slot_at(successor->slot))) {
-    if (other->id != id && !(successor->position < other->position)) drop_checkpoint(other->slot);
-  }
+  for (const Manifest* other : predecessors(*successor, slot_at(successor->slot)))
+    drop_checkpoint(other->slot);
 }
 
 std::vector<Manifest> JobBook::with_predecessors() const {
   std::vector<Manifest> successors;
   for (const auto& [place, manifest] : manifests_) {
-    if (checkpoints(slot_at(place)).back() != &manifest) successors.push_back(manifest);
+    if (!predecessors(manifest, slot_at(place)).empty()) successors.push_back(manifest);
   }
   return successors;
 }

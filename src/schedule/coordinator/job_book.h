@@ -48,13 +48,15 @@ class JobBook {
 
   std::vector<const Manifest*> checkpoints(std::uint64_t slot) const;  // The furthest first.
   const Manifest* find_checkpoint(const CheckpointId& id) const;
-  // It supersedes those of the slot that are no further on.
+  // It supersedes those of the slot that are no further on, except for its narrow stand-in.
   void set_checkpoint(std::uint64_t slot, Manifest manifest);
   // This one leaves them, until drop_predecessors is called.
   void add_checkpoint(std::uint64_t slot, Manifest manifest);
   void drop_predecessors(const CheckpointId& id);
   std::vector<Manifest> with_predecessors() const;
   void drop_checkpoint(std::uint64_t place);
+  // Drops the narrow stand-ins, and keeps no more. Returns whether there was any.
+  bool do_without_stand_ins();
   // Changes that no transaction holds yet. One has room for only so many.
   bool checkpoints_are_committed() const { return !has_waiting_checkpoints() && !slots_in_flight_; }
   bool has_waiting_checkpoints() const { return !changed_slots_.empty(); }
@@ -71,6 +73,8 @@ class JobBook {
   std::vector<Discard> take_discards();
 
  private:
+  const Manifest* stand_in_for(const Manifest& wide, std::uint64_t slot) const;
+  std::vector<const Manifest*> predecessors(const Manifest& successor, std::uint64_t slot) const;
   void drop_checkpoints(std::uint64_t slot);
   void write_sums(Transaction& transaction);
   void write_checkpoints(Transaction& transaction);
@@ -83,6 +87,7 @@ class JobBook {
   const Epoch epoch_;
   const Digest plan_;
   QueueEntry entry_;
+  bool keeps_stand_ins_;  // See schedule/narrow_checkpoint.h.
 
   // These include the transaction in flight: it either applies, or ends this coordinator.
   TaskSet done_;

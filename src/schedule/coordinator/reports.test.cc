@@ -29,11 +29,11 @@ class ASlowSave : public testing::Test {
     }
   }
 
-  void save(std::uint32_t number, Seconds cost = Seconds{60}) {
+  void save(std::uint32_t number, Seconds cost = Seconds{60}, Bytes size = 1) {
     Report report{.gang = gang_, .serial = 1};
     report.capture = {.number = number, .step = number, .cost = cost, .held_up = cost};
     report.capture->position.operation = number;
-    report.capture->sections = {{1, {{"holder"}}}};
+    report.capture->sections = {{size, {{"holder"}}}};
     coordinator_.on_report(report, now_ += cost);
     act();
   }
@@ -67,7 +67,8 @@ class ASlowSave : public testing::Test {
 
   const NodeRef node_{{"n0"}};
   Seconds now_{};
-  Coordinator coordinator_{{.epoch = {1}, .entry = {.shape = {.slice_steps = 1000}}}, {node_}, {}};
+  const QueueEntry entry_{.shape = {.slice_steps = 1000}, .following = Following{1, true}};
+  Coordinator coordinator_{{.epoch = {1}, .entry = entry_}, {node_}, {}};
   Epoch gang_;
   std::vector<std::uint64_t> discarded_;
 };
@@ -114,6 +115,41 @@ TEST_F(ASlowSave, ThatLacksWorkFromBeforeANoticeIsFollowedByAnother) {
   reach(3, /*leaving=*/true);
   holders_say(CaptureHealth::kWhole);
   expect_one_more_save();
+}
+
+using AWideSave = ASlowSave;
+
+TEST_F(AWideSave, LeavesTheLastNarrowOneUntilThereIsAnother) {
+  save(2, {});
+  save(3, {}, 4);
+  save(4, Seconds{60}, 4);
+  EXPECT_THAT(discarded_, ElementsAre(1));
+  coordinator_.on_asked({{{{}, gang_, 4}, CaptureHealth::kWhole}}, now_);
+  act();
+  EXPECT_THAT(discarded_, ElementsAre(1, 3));
+  EXPECT_TRUE(coordinator_.unproven().empty());
+  save(5, {});
+  EXPECT_THAT(discarded_, ElementsAre(1, 3, 4, 2));
+}
+
+TEST_F(AWideSave, LeavesNoneWithUnderHalfOfItsSteps) {
+  save(2, {}, 4);
+  EXPECT_THAT(discarded_, ElementsAre());
+  save(3, {}, 4);
+  EXPECT_THAT(discarded_, ElementsAre(2, 1));
+}
+
+TEST_F(AWideSave, ThatFindsNoRoomTakesThatOfTheNarrowOneAndNobodyIsBlamed) {
+  save(2, {}, 4);
+  Report report{.gang = gang_, .serial = 1};
+  report.capture = {.number = 3, .step = 3, .unwritten = true, .trouble = "no room"};
+  EXPECT_THAT(coordinator_.on_report(report, now_).without_disk, ElementsAre());
+  coordinator_.on_tick(now_);
+  act();
+  EXPECT_THAT(discarded_, testing::UnorderedElementsAre(1, 3));
+  EXPECT_FALSE(is_dismissed());
+  save(4, {}, 16);
+  EXPECT_EQ(discarded_.back(), 2);
 }
 
 }  // namespace
