@@ -22,4 +22,4 @@ The unknown id in the panic is that learner's. The rest is inferred. Both ledger
 
 ## How often
 
-Once, in about 20 runs of that test, of which a third were on the disk. No test forces it yet.
+Once, in about 25 runs of that test, of which a third were on the disk. No test forces it yet.
