@@ -14,6 +14,7 @@ import pytest
 # Their clusters save gigabytes, as fast as any disk takes them.
 FILES_THAT_WRITE_MOST = {
     "test_care",
+    "test_joining_and_draining",
     "test_large_members",
     "test_long_operations",
     "test_uneven_nodes",

@@ -33,8 +33,9 @@ The three were not measured apart. What still stops the job is each gang's first
 
 ## What failed
 
-**Caching a gang's first spill too.** On a disk of 6 MB/s the job then ended after 65 s, and had never completed a checkpoint: its ranges ended before their saves did. So a gang waits for its saves, as before, until one has succeeded.
-On that disk the ledger's five voters do not answer in 5 s, and the test fails with any code.
+**Caching a gang's first spill too.** On a disk of 6 MB/s the job then ended after 65 s, and had never completed a checkpoint: its ranges ended before their saves did. So a gang was made to wait for its saves, as before, until one had succeeded.
+That was not enough: at 20 MB/s a job with saves of 256 MiB then ended before its next one, in `test_joining_and_draining.py`. So the spill is cached only if the last save succeeded, and took at most half of the time that the range has left (`may_run_ahead_of_save`).
+On the disk of 6 MB/s the ledger's five voters do not answer in 5 s, and the test fails with any code.
 
 **A rest as long as the quicker of the last two saves,** timed by the gang's slowest member. Saves then took at most 52% of a long task. But a long product, on five nodes and one busy core, went unsaved for 20 s in two runs, against 12 and 16 s without.
 That rule went by how long a save took. The new one goes by how long it stopped the work, which adds nothing to what is at risk.
@@ -51,9 +52,10 @@ Each ran alone on a loop device, whose counters give these figures. `make test` 
 | `store_test` | 970 | 2,000 |
 | `node_test` | 660 | 6,200 |
 | `test_long_operations.py` | 4,660 | 5,000 |
+| `test_joining_and_draining.py`, at 20 MB/s | 4,700 | 8,500 |
 | `test_large_members.py` | 1,280 | 2,000 |
 
-The clusters of those four files now keep their folders in memory, if the machine has plenty (`tests/in_memory.py`). No limit or workload has changed, and all other clusters stay on the disk. `make test` also writes the build's 2 GiB back before the first test starts.
+The clusters of those five files now keep their folders in memory, if the machine has plenty (`tests/in_memory.py`). No limit or workload has changed, and all other clusters stay on the disk. `make test` also writes the build's 2 GiB back before the first test starts.
 
 The C++ tests stay on the disk. `ledger_test` spreads its writes over a quarter of an hour, and its faults are about disks. In a trial with its folders in memory it met [a race](restored-lone-voter-breaks-true-members.md).
 

@@ -73,13 +73,13 @@ void MemberSupervisor::begin(const Assignment& assignment) {
     headway_.work += start.within.share() * work_.of(start.operation, start.operation + 1);
   }
   if (assignment.holds_invariants) headway_.work = std::max(headway_.work, work_.invariant());
+  work_at_start_ = headway_.work;
   mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.headway = headway_; });
 }
 
 void MemberSupervisor::end() {
   abandon_.request_stop();
-  const std::uint64_t last_slice = plan_.units_of(task_).end - 1;
-  move_to({last_slice, static_cast<std::uint32_t>(plan_.program.operations.size())}, 0);
+  move_to(end_of_task(), 0);
 }
 
 JobCosts MemberSupervisor::count_costs(const ExecutionStats& so_far) {
@@ -239,6 +239,19 @@ bool MemberSupervisor::owes_work() const {
   return Clock::now() - saved_at_ - stopped < work_owed(stopped, worked);
 }
 
+// Of the assignment, at the pace that it has kept while no save stopped it.
+Seconds MemberSupervisor::work_left() const {
+  const double done = headway_.work - work_at_start_;
+  if (done <= 0) return {};
+  const Seconds worked = Clock::now() - began_at_ - (stopped_ - stopped_when_begun_);
+  return worked * ((work_at(end_of_task()) - headway_.work) / done);
+}
+
+Position MemberSupervisor::end_of_task() const {
+  const auto operations = static_cast<std::uint32_t>(plan_.program.operations.size());
+  return {plan_.units_of(task_).end - 1, operations};
+}
+
 bool MemberSupervisor::is_due(const Position& position, Seconds interval) const {
   const Seconds since = Clock::now() - saved_at_;
   if (interval == Seconds{0}) {
@@ -310,8 +323,7 @@ std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section
       shards += shard_bytes(size);
     }
     room_for_shards_ = parts_.disk.prove_room(room_wanted(shards), 2 * setup_.members.size());
-    // A gang that has yet to save anything could outrun a slow disk to its end, with all at risk.
-    if (has_saved_) saving_->cache_if_small(files);
+    if (may_run_ahead_of_save(last_cost_, work_left())) saving_->cache_if_small(files);
     return files;
   } catch (const Unavailable& error) {
     lack_of_room_ = error.what();
@@ -420,7 +432,6 @@ void MemberSupervisor::protect(Capture capture, std::unique_ptr<CaptureImage> im
                   join_request_.job, capture.sections.size(),
                   format_bytes(capture.sections.front().size), capture.step, capture.cost.count());
   }
-  if (capture.saved()) has_saved_ = true;
   earlier_cost_ = last_cost_.exchange(capture.saved() ? capture.cost : Seconds{});
   mailbox_.update(Mailbox::Urgency::kUrgent, [&](Report& report) { report.capture = capture; });
 }

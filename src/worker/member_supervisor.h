@@ -48,11 +48,13 @@ class MemberSupervisor : public Supervisor {
 
  private:
   std::uint64_t step_at(const Position& position) const;
+  Position end_of_task() const;
   double work_at(const Position& position) const;
   void move_to(const Position& position, double share_of_next);
   void report_headway(const ExecutionStats& so_far);
   Wish wish_by_the_clock(const Position& position);
   bool owes_work() const;
+  Seconds work_left() const;
   bool is_due(const Position& position, Seconds interval) const;
   bool is_due_while_narrow(const Position& position, Seconds interval);
   bool is_narrow(const Position& position);
@@ -97,7 +99,6 @@ class MemberSupervisor : public Supervisor {
   bool has_captured_ = false;         // In this assignment.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
   std::atomic<Seconds> earlier_cost_{};
-  std::atomic<bool> has_saved_ = false;  // In any assignment.
   // How long saves have stopped its work in all: now, at `saved_at_`, and at `began_at_`.
   Seconds stopped_{}, stopped_when_saved_{}, stopped_when_begun_{};
   std::uint64_t captures_ = 0;

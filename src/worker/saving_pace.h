@@ -30,6 +30,13 @@ inline Seconds work_owed(Seconds stopped, Seconds worked) {
   return std::min({kWorkPerStop * stopped, worked, kMostTimeWithARest});
 }
 
+// Whether a gang may compute on while a slow disk takes its capture, if the last one took `cost`,
+// which is zero unless it was saved. It must not outrun its saves to the end of its range, which
+// would leave all its work at risk.
+inline bool may_run_ahead_of_save(Seconds cost, Seconds work_left) {
+  return cost > Seconds{} && 2 * cost <= work_left;
+}
+
 // A checkpoint that is due waits for a place that is at most half as wide, such as the end of a
 // lattice's row. It waits as long as a slow disk would need for the difference, but for no more
 // than a part of the shortest usual notice.

@@ -55,6 +55,12 @@ TEST(SavingPace, WorkThatSavesStopHasMostOfTheTimeUnlessThatLeavesMuchUnsaved) {
   EXPECT_EQ(owed(13, 2), 2);
 }
 
+TEST(SavingPace, AGangDoesNotOutrunASlowDiskToTheEndOfItsRange) {
+  EXPECT_TRUE(may_run_ahead_of_save(Seconds{6}, Seconds{20}));
+  EXPECT_FALSE(may_run_ahead_of_save(Seconds{13}, Seconds{20}));
+  EXPECT_FALSE(may_run_ahead_of_save({}, Seconds{1000}));
+}
+
 TEST(SavingPace, OnlyALargeCheckpointWaitsAndOnlyForAMuchNarrowerPlaceThatIsNear) {
   EXPECT_TRUE(is_worth_waiting(Seconds{2}, 1e9, 0.25e9));
   EXPECT_FALSE(is_worth_waiting(Seconds{2}, 1e9, 0.75e9));
