@@ -26,10 +26,11 @@ That test, with its job's node-seconds; one run each, on a busy host:
 | disk | code | the job took | stopped for saves | computing | written |
 |---|---|---|---|---|---|
 | 20 MB/s, saves of 6.5 s | before | over 200 s, and the test failed | | | 3.1 GiB |
-| | after | 82 s | 81 | 109 | 1.1 GiB |
+| | caching all but the first spill | 82 s | 81 | 109 | 1.1 GiB |
+| | **after** | 108 s | 128 | 111 | 1.1 GiB |
 | 10 MB/s, saves of over 20 s | before | 193 s | 406 | 100 | |
 
-The three were not measured apart. What still stops the job is each gang's first save.
+The three were not measured apart. What still stops the job is each gang's first save, and the last ones of a run.
 
 ## What failed
 
