@@ -27,8 +27,12 @@ struct Zeros {
   std::uint64_t real = 0, imaginary = 0;
 };
 
+struct KernelCall;
+
 // All that decides a kernel's code.
 struct KernelSpec {
+  using Kernel = void (*)(KernelCall*);
+
   static constexpr int kMostHeight = 4;
 
   bool operator==(const KernelSpec&) const = default;
@@ -70,7 +74,7 @@ struct KernelCall {
   Row shared_sums[32];
 };
 
-using Kernel = void (*)(KernelCall*);
+using Kernel = KernelSpec::Kernel;
 
 // Code that runs at any address. It is valid until the next call, and so for one thread at a time.
 std::span<const std::byte> assemble(const KernelSpec& spec);

@@ -13,19 +13,14 @@ namespace {
 constexpr Bytes kPage = 4 * KiB;
 constexpr std::size_t kSlots = 256;
 
-struct Slot {
-  KernelSpec spec;
-  Kernel kernel = nullptr;
-};
-
-std::size_t hash_of(const KernelSpec& spec) {
-  static_assert(std::has_unique_object_representations_v<KernelSpec>);
-  return std::hash<std::string_view>()({reinterpret_cast<const char*>(&spec), sizeof spec});
-}
-
 std::mutex assembling;
 
 }  // namespace
+
+struct KernelCache::Slot {
+  Key key;
+  std::byte* kernel = nullptr;
+};
 
 struct KernelCache::Memory {
   Slot slots[kSlots];  // A hash table with linear probing.
@@ -53,15 +48,15 @@ KernelCache::~KernelCache() {
   if (memory_) munmap(memory_, sizeof(Memory));
 }
 
-Kernel KernelCache::find(const KernelSpec& spec) {
-  const std::size_t home = hash_of(spec) % kSlots;
+std::byte* KernelCache::find_code(const Key& key, const void* spec) {
+  const std::size_t home = std::hash<std::string_view>()({key.spec.data(), kSpecBytes}) % kSlots;
   std::size_t slot = home;
   for (; memory_->slots[slot].kernel; slot = (slot + 1) % kSlots) {
-    if (memory_->slots[slot].spec == spec) return memory_->slots[slot].kernel;
+    if (memory_->slots[slot].key == key) return memory_->slots[slot].kernel;
   }
 
   const std::lock_guard lock(assembling);
-  const std::span code = assemble(spec);
+  const std::span code = key.assemble(spec);
   if (code_bytes_ + code.size() > sizeof memory_->code || kernels_ == kSlots * 3 / 4) {
     std::ranges::fill(memory_->slots, Slot());
     kernels_ = code_bytes_ = 0;
@@ -79,7 +74,7 @@ Kernel KernelCache::find(const KernelSpec& spec) {
   allow(PROT_EXEC);
   code_bytes_ += round_up(code.size(), kRowBytes);
   ++kernels_;
-  memory_->slots[slot] = {spec, reinterpret_cast<Kernel>(place)};
+  memory_->slots[slot] = {key, place};
   return memory_->slots[slot].kernel;
 }
 

@@ -4,6 +4,9 @@
 // be writable and executable at once, and a full cache can simply start again.
 #pragma once
 
+#include <array>
+#include <cstring>
+
 #include "tensor/generated/kernel.h"
 
 namespace harrow::generated {
@@ -17,14 +20,30 @@ class KernelCache {
   KernelCache& operator=(const KernelCache&) = delete;
   ~KernelCache();
 
-  // Generates it if need be. It is valid for as long as `clearings()` stays the same.
-  Kernel find(const KernelSpec& spec);
+  // Generates it by assemble(spec) if need be. It is valid while `clearings()` stays the same.
+  template <class Spec>
+  Spec::Kernel find(const Spec& spec) {
+    static_assert(std::has_unique_object_representations_v<Spec> && sizeof spec <= kSpecBytes);
+    Key key{[](const void* own) { return assemble(*static_cast<const Spec*>(own)); }};
+    std::memcpy(key.spec.data(), &spec, sizeof spec);
+    return reinterpret_cast<Spec::Kernel>(find_code(key, &spec));
+  }
   std::uint64_t clearings() const { return clearings_; }
 
  private:
+  static constexpr std::size_t kSpecBytes = 48;
+
+  struct Key {
+    bool operator==(const Key&) const = default;
+
+    std::span<const std::byte> (*assemble)(const void* spec) = nullptr;
+    std::array<char, kSpecBytes> spec{};
+  };
+  struct Slot;
   struct Memory;
 
   KernelCache();
+  std::byte* find_code(const Key& key, const void* spec);
 
   Memory* memory_ = nullptr;
   std::size_t kernels_ = 0;

@@ -11,10 +11,6 @@ constexpr auto kConsecutiveRows = [] {
   return offsets;
 }();
 
-ElementType real_type(ElementType type) {
-  return visit_element(type, []<class T>(T) { return kTypeOf<RealOf<T>>; });
-}
-
 }  // namespace
 
 SectorWorker::SectorWorker(const PassTables& tables, const BlockTables& block, const PassData& data,
@@ -26,7 +22,7 @@ SectorWorker::SectorWorker(const PassTables& tables, const BlockTables& block, c
       input_(tables, block, Storage::Side::kInput, data.element, data.input.parts, data.input.exp2),
       output_(tables, block, Storage::Side::kOutput, data.element, data.output),
       kernels_(step_kernels(data.element)),
-      real_kernels_(step_kernels(real_type(data.element))),
+      multiplier_(!is_single(data.element) && tables.output_elements >= kLeastGeneratedElements),
       tiles_{scratch, scratch + tables.tile_rows},
       chunks_{tiles_[1] + tables.tile_rows, tiles_[1] + tables.tile_rows + tables.chunk_rows},
       picked_(chunks_[1] + tables.chunk_rows),
@@ -141,15 +137,14 @@ Row* SectorWorker::apply_step(std::size_t index, const Chunk& chunk, Row* const 
                 .role = dither_.role,
                 .requests = &requests_};
   if (weighing_) weigh(index, call);
-  const StepKernels& kernels = operand.type == data_.element ? kernels_ : real_kernels_;
   Row* end = nullptr;
   if (chunk.summation == Summation::kPlain) {
-    end = kernels.multiply_plainly(call);
+    end = multiplier_.multiply(call, operand.type, Sums::kPlain);
   } else if (chunk.summation == Summation::kLifted) {
     const bool each_part_alone = !is_real(operand.type) && !dither_.turned;
     Lift lift(tile_dither_.at(place), step.most_terms * (each_part_alone ? 2 : 1));
     call.lift = &lift;
-    end = (dither_.turned ? kernels.multiply_turned : kernels.multiply_lifted)(call);
+    end = multiplier_.multiply(call, operand.type, dither_.turned ? Sums::kTurned : Sums::kLifted);
   } else {
     end = multiply_carefully(index, call, tile_dither_.at(place));
   }

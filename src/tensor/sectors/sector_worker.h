@@ -2,7 +2,7 @@
 #pragma once
 
 #include "tensor/passes/tile_worker.h"
-#include "tensor/sectors/step_kernel.h"
+#include "tensor/sectors/step_multiplier.h"
 #include "tensor/sectors/tile_mover.h"
 
 namespace harrow::sectors {
@@ -42,7 +42,8 @@ class SectorWorker {
   const PassData& data_;
   const PackedOperands& operands_;
   TileMover input_, output_;
-  const StepKernels &kernels_, &real_kernels_;  // The second for operands with no imaginary part.
+  const StepKernels& kernels_;
+  StepMultiplier multiplier_;
   const Dither dither_ = thread_dither();
   std::array<Row*, 2> tiles_, chunks_;  // Stages write the first in turn, and steps the second.
   Row* picked_;

@@ -10,6 +10,9 @@
 
 namespace harrow::sectors {
 
+// The last two are those of tensor/lift.h, and the last needs complex numbers with random phases.
+enum class Sums : std::uint8_t { kPlain, kLifted, kTurned };
+
 // For each product in turn: output[g][c] = the sum over k of rows[sources[g][k]] * matrix[c][k].
 struct StepCall {
   const Row* rows = nullptr;

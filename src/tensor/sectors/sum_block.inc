@@ -1,8 +1,6 @@
 // Part of step_kernel.cc: the sums of a few groups and a few columns, which stay in the registers
 // while their terms go by.
 
-enum class Sums { kPlain, kLifted, kTurned };
-
 // Beside the sums, the registers hold some terms of each group, a factor, and what lifting needs.
 constexpr bool block_fits(Sums sums, std::size_t groups, std::size_t columns, std::size_t terms) {
   const std::size_t values = sums == Sums::kTurned ? 2 * terms : terms;

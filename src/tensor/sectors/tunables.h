@@ -27,6 +27,9 @@ inline constexpr std::uint64_t kChunkRows = 600, kChunksOfTile = 4;
 // One call of the kernel takes groups up to so many rows, which stay in the L1 cache.
 inline constexpr std::uint32_t kRowsAtOnce = 192;
 
+// A pass that writes fewer elements of a block is over before its kernels would be generated.
+inline constexpr std::uint64_t kLeastGeneratedElements = 4096;
+
 // The different shapes that one run may have in its slices. Planning compiles each.
 inline constexpr std::size_t kMostVariants = 1024;
 
