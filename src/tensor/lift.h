@@ -23,6 +23,7 @@
 #pragma once
 
 #include <array>
+#include <cstring>
 
 #include "tensor/dither.h"
 #include "tensor/tunables.h"
@@ -57,11 +58,16 @@ class Lift {
   void prepare(std::size_t terms) {
     const int end = static_cast<int>(kScales + terms) - 1;
     if (end <= prepared_) return;
+    // Two at a time, since a short step takes hardly longer than this. The scales are exact.
     if (prepared_ == 0) {
-      for (int i = 0; i < static_cast<int>(kScales); ++i) table_[i] = base_ + i;  // Exact.
+      Pair scales{base_, base_ + 1};
+#pragma GCC unroll 20
+      for (std::size_t i = 0; i < kScales; i += 2, scales += 2) set_pair(i, scales);
     }
-    for (int i = prepared_; i < end; ++i) table_[kScales + i] = 1 / (base_ + i);
-    prepared_ = end;
+    int i = prepared_;
+    for (Pair scales{base_ + i, base_ + (i + 1)}; i < end; i += 2, scales += 2)
+      set_pair(kScales + i, 1 / scales);
+    prepared_ = i;
   }
 
   Block next_block() { return {shares() + ((state_ *= kMultiplier) >> kOffsetShift)}; }
@@ -72,6 +78,9 @@ class Lift {
 
  private:
   static constexpr std::size_t kMostTerms = 2 * kMostTileExtent;
+
+  using Pair [[gnu::vector_size(2 * sizeof(double))]] = double;
+  void set_pair(std::size_t first, Pair pair) { std::memcpy(&table_[first], &pair, sizeof pair); }
 
   // Nothing is rounded here, so it has the same bits on every processor.
   static double drawn(const Dither& dither) {

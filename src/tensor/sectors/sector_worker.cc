@@ -22,7 +22,7 @@ SectorWorker::SectorWorker(const PassTables& tables, const BlockTables& block, c
       input_(tables, block, Storage::Side::kInput, data.element, data.input.parts, data.input.exp2),
       output_(tables, block, Storage::Side::kOutput, data.element, data.output),
       kernels_(step_kernels(data.element)),
-      multiplier_(!is_single(data.element) && tables.output_elements >= kLeastGeneratedElements),
+      multiplier_(dither_.role, !is_single(data.element) && tables.output_elements >= kLeastGeneratedElements),
       tiles_{scratch, scratch + tables.tile_rows},
       chunks_{tiles_[1] + tables.tile_rows, tiles_[1] + tables.tile_rows + tables.chunk_rows},
       picked_(chunks_[1] + tables.chunk_rows),
@@ -51,7 +51,7 @@ void SectorWorker::process_tile(const TileLanes* next) {
     input_.list_lines(lines_);
   }
   const std::size_t sides = tables_.input.rows(lanes_.sector) + tables_.output.rows(lanes_.sector);
-  requests_ = lines_.spread_over(sides * operands_.size() / 2);
+  multiplier_.request(lines_.spread_over(sides * operands_.size() / 2));
 
   tile_dither_ = dither_.at(lanes_.sector).at(lanes_.first);
   const bool samples = weigh_ == Weigh::kHeavyTiles;
@@ -133,9 +133,7 @@ Row* SectorWorker::apply_step(std::size_t index, const Chunk& chunk, Row* const 
                 .products = {step.products.data() + start.product,
                              step.products.data() + step.starts[chunk.kind + 1].product},
                 .elements = operand.elements,
-                .output = output,
-                .role = dither_.role,
-                .requests = &requests_};
+                .output = output};
   if (weighing_) weigh(index, call);
   Row* end = nullptr;
   if (chunk.summation == Summation::kPlain) {

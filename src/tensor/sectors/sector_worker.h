@@ -43,8 +43,8 @@ class SectorWorker {
   const PackedOperands& operands_;
   TileMover input_, output_;
   const StepKernels& kernels_;
-  StepMultiplier multiplier_;
   const Dither dither_ = thread_dither();
+  StepMultiplier multiplier_;
   std::array<Row*, 2> tiles_, chunks_;  // Stages write the first in turn, and steps the second.
   Row* picked_;
   LineList lines_;
@@ -54,7 +54,6 @@ class SectorWorker {
   // Of the current tile:
   TileLanes lanes_;
   Dither tile_dither_;
-  LineRequests requests_;
   bool weighing_ = false;
   Extent written_;
 };
