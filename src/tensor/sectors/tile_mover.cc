@@ -24,6 +24,7 @@ TileMover::TileMover(const PassTables& tables, const BlockTables& block, Storage
   for (std::uint32_t piece = 0; piece < stored.pieces(); ++piece) {
     pieces_.push_back({stored.start_of_piece(parts, piece, element)});
     if (exp2) pieces_.back().scale = scale_for(parts[piece % parts.size()].magnitude, *exp2);
+    has_excess_ |= pieces_.back().scale.excess != 1;
   }
 }
 
@@ -99,7 +100,7 @@ void TileMover::list_lines(LineList& list) const {
 double TileMover::gather(Row* rows) {
   if (lanes_.count < width_ && !walk_.ends_in_rows())
     std::fill_n(rows, walk_.rows(lanes_.sector), Row{});
-  return move(moves_.gather, {.rows = rows});
+  return move(has_excess_ ? moves_.gather_with_excess : moves_.gather, {.rows = rows});
 }
 
 void TileMover::scatter(Row* rows, const RowNumber* order) {

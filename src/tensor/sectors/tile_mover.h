@@ -53,7 +53,7 @@ class TileMover {
   const TileMoves& moves_;
   std::uint32_t width_;
   Bytes element_bytes_;
-  bool may_stream_;
+  bool may_stream_, has_excess_ = false;
   std::vector<PieceStart> pieces_;
 
   TileLanes lanes_;

@@ -19,14 +19,37 @@ namespace {
 #include "tensor/simd/summation.inc"
 #include "tensor/simd/vector.inc"
 
-constexpr double kLeastSquared = 0x1p-500;
-
-// No square underflows.
-template <class T, class V>
-HWY_INLINE V squares_of(V numbers) {
-  const V sizes = summation::sizes(numbers) + kLeastSquared;
-  return sizes * sizes;
+// With zeros after its numbers.
+template <class V, std::size_t... kPlaces>
+HWY_INLINE auto widened(V numbers, std::index_sequence<kPlaces...>) {
+  return __builtin_shufflevector(numbers, V(), std::min(kPlaces, kNumbersIn<V>)...);
 }
+
+// Adds up squares, none of which underflows.
+template <class Real>
+class Squares {
+ public:
+  // Each `chain` waits only for itself.
+  template <class V>
+  HWY_INLINE void add(std::size_t chain, V numbers) {
+    Whole whole = widened(numbers, std::make_index_sequence<kNumbersIn<Whole>>());
+    if constexpr (!HWY_NATIVE_FMA) whole = summation::sizes(whole) + std::sqrt(kSquaresFloor<Real>);
+    sums_[chain % 4] = multiply_add(whole, whole, sums_[chain % 4]);
+  }
+
+  HWY_INLINE double total() const {
+    return summation::among<kNumbersIn<Whole>, true>(sums_[0] + sums_[1] + sums_[2] + sums_[3])[0];
+  }
+
+ private:
+  using Whole = Vector<Real>;
+  static constexpr Whole kFloor = Whole() + kSquaresFloor<Real>;
+
+  Whole sums_[4] = {kFloor, kFloor, kFloor, kFloor};
+};
+
+// A scale seldom has an excess.
+enum class Move { kScatter, kGather, kGatherWithExcess };
 
 template <bool kGather>
 HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
@@ -34,15 +57,15 @@ HWY_INLINE std::byte* row_at(const TileCopy& copy, std::size_t place) {
 }
 
 // If the number of lanes is no power of two, two moves overlap.
-template <class T, bool kGather, std::size_t kBytes = sizeof(Row)>
+template <class T, Move kMove, std::size_t kBytes = sizeof(Row)>
 double move_run(const TileCopy copy, const LaneRun run) {
+  constexpr bool kGather = kMove != Move::kScatter;
   if constexpr (kBytes > sizeof(T)) {
-    if (run.lanes * sizeof(T) < kBytes) return move_run<T, kGather, kBytes / 2>(copy, run);
+    if (run.lanes * sizeof(T) < kBytes) return move_run<T, kMove, kBytes / 2>(copy, run);
   }
   using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
   const std::size_t beyond = run.lanes * sizeof(T) - kBytes;
-  constexpr std::size_t kVectors = kBytes / sizeof(V);
-  V squares[kVectors] = {};
+  Squares<RealOf<T>> squares;
   for (std::size_t i = 0; i < copy.count; ++i) {
     const PieceStart& piece = copy.pieces[copy.places[i].piece];
     const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
@@ -53,9 +76,10 @@ double move_run(const TileCopy copy, const LaneRun run) {
       for (std::size_t done = 0; done < kBytes; done += sizeof(V)) {
         const std::size_t at = start + done;
         if constexpr (kGather) {
-          const V numbers = load<V>(stored + at) * excess * most;
-          store(numbers, in_tile + at);
-          squares[done / sizeof(V)] += squares_of<T>(numbers);
+          V numbers = load<V>(stored + at);
+          if constexpr (kMove == Move::kGatherWithExcess) numbers *= excess;
+          store(numbers *= most, in_tile + at);
+          squares.add(done / sizeof(V), numbers);
         } else {
           store(load<V>(in_tile + at), stored + at);
         }
@@ -64,16 +88,7 @@ double move_run(const TileCopy copy, const LaneRun run) {
     move(0);
     if (kBytes > sizeof(T) && kBytes < sizeof(Row)) move(beyond);
   }
-  V all = {};
-#pragma GCC unroll 4
-  for (const V own : squares) all += own;
-  return summation::among<kNumbersIn<V>, true>(all)[0];
-}
-
-// With zeros after its numbers.
-template <class V, std::size_t... kPlaces>
-HWY_INLINE auto widened(V numbers, std::index_sequence<kPlaces...>) {
-  return __builtin_shufflevector(numbers, V(), std::min(kPlaces, kNumbersIn<V>)...);
+  return kGather ? squares.total() : 0;
 }
 
 // One stretch of each lane.
@@ -87,20 +102,21 @@ struct Stretches {
 
 // By squares, of which the last may overlap the one before. Spare lanes share the place of the last
 // true one, which is written after them.
-template <class T, bool kGather, std::size_t kSide = kVectorBytes / sizeof(T)>
+template <class T, Move kMove, std::size_t kSide = kVectorBytes / sizeof(T)>
 HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& own,
                                     std::size_t first_row, std::size_t rows,
-                                    Vector<RealOf<T>>& all_squares) {
+                                    Squares<RealOf<T>>& squares) {
+  constexpr bool kGather = kMove != Move::kScatter;
   if constexpr (kSide > 1) {
     if (rows < kSide)
-      return transpose_stretches<T, kGather, kSide / 2>(copy, own, first_row, rows, all_squares);
+      return transpose_stretches<T, kMove, kSide / 2>(copy, own, first_row, rows, squares);
   }
   using V = Vector<RealOf<T>, kSide * sizeof(T)>;
-  V squares = {};
   for (std::size_t done = 0; done < rows; done += kSide) {
     const std::size_t row = std::min(done, rows - kSide);
-    for (std::size_t lane = own.kLanes; lane > 0;) {
-      lane -= kSide;
+#pragma GCC unroll 16
+    for (std::size_t square = 1; square <= own.kLanes / kSide; ++square) {
+      const std::size_t lane = own.kLanes - square * kSide;
       const auto in_tensor = [&](std::size_t i) { return own.stored[lane + i] + row * sizeof(T); };
       const auto in_tile = [&](std::size_t i) __attribute__((always_inline)) {
         return row_at<kGather>(copy, first_row + row + i) + lane * sizeof(T);
@@ -108,23 +124,15 @@ HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& ow
       V lines[kSide];
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < kSide; ++i) {
-        lines[i] = kGather ? load<V>(in_tensor(i)) * own.excess[lane + i] * own.most[lane + i]
-                           : load<V>(in_tile(i));
-      }
-      if constexpr (kGather) {
-        V sum = squares_of<T>(lines[0]);
-#pragma GCC unroll 16
-        for (std::size_t i = 1; i < kSide; ++i) sum += squares_of<T>(lines[i]);
-        squares += sum;
+        lines[i] = load<V>(kGather ? in_tensor(i) : in_tile(i));
+        if constexpr (kMove == Move::kGatherWithExcess) lines[i] *= own.excess[lane + i];
+        if constexpr (kGather) squares.add(lane + i, lines[i] *= own.most[lane + i]);
       }
       if constexpr (kSide > 1) transpose(lines);
 #pragma GCC unroll 16
       for (std::size_t i = 1; i <= kSide; ++i)
         store(lines[kSide - i], kGather ? in_tile(kSide - i) : in_tensor(kSide - i));
     }
-  }
-  if constexpr (kGather) {
-    all_squares += widened(squares, std::make_index_sequence<kVectorBytes / sizeof(RealOf<T>)>());
   }
 }
 
@@ -155,27 +163,29 @@ HWY_INLINE void stream_stretches(const TileCopy& copy, const Stretches<T>& own,
   }
 }
 
-template <class T, bool kGather>
+template <class T, Move kMove>
 double move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes) {
+  constexpr bool kGather = kMove != Move::kScatter;
   Stretches<T> own;
   const auto address = [&](Place place) {
     return copy.pieces[place.piece].data + place.offset * sizeof(T);
   };
   const bool streams = !kGather && copy.streams;
-  Vector<RealOf<T>> squares = {};
+  Squares<RealOf<T>> squares;
   for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
     for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
       const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
       own.stored[lane] = address(place);
       if (!kGather) continue;
-      own.excess[lane] = lane < lanes ? copy.pieces[place.piece].scale.excess : 0;
-      own.most[lane] = copy.pieces[place.piece].scale.most;
+      const Scale<>& scale = copy.pieces[place.piece].scale;
+      if (kMove == Move::kGatherWithExcess) own.excess[lane] = scale.excess;
+      own.most[lane] = lane < lanes ? scale.most : 0;
     }
     if (streams) stream_stretches(copy, own, first_row, rows[i]);
-    if (!streams) transpose_stretches<T, kGather>(copy, own, first_row, rows[i], squares);
+    if (!streams) transpose_stretches<T, kMove>(copy, own, first_row, rows[i], squares);
   }
   if (streams) hwy::FlushStream();
-  return summation::among<kNumbersIn<decltype(squares)>, true>(squares)[0];
+  return kGather ? squares.total() : 0;
 }
 
 void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
@@ -189,10 +199,12 @@ void pick(const Row* rows, std::span<const RowNumber> numbers, Row* picked) {
   }
 }
 
+template <class T, Move kMove>
+constexpr TileMoves::OneWay kOneWay{move_run<T, kMove>, move_stretches<T, kMove>};
+
 template <class T>
-const TileMoves kMoves{{move_run<T, true>, move_stretches<T, true>},
-                       {move_run<T, false>, move_stretches<T, false>},
-                       pick};
+const TileMoves kMoves{kOneWay<T, Move::kGather>, kOneWay<T, Move::kGatherWithExcess>,
+                       kOneWay<T, Move::kScatter>, pick};
 
 }  // namespace
 

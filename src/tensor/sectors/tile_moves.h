@@ -31,7 +31,7 @@ struct TileMoves {
     double (*stretches)(TileCopy copy, const std::uint32_t* rows, std::uint32_t lanes);
   };
 
-  OneWay gather, scatter;
+  OneWay gather, gather_with_excess, scatter;  // The first ignores Scale::excess.
   void (*pick)(const Row* rows, std::span<const RowNumber> numbers, Row* picked);
 };
 
