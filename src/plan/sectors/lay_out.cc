@@ -103,20 +103,29 @@ class Patience {
   Seconds end_;
 };
 
+// The numbers of blocks that seem to fit, the best first.
+struct Ranking {
+  double score = INFINITY;  // Of the first.
+  std::vector<std::uint32_t> blocks;
+  std::optional<Schedule> sparing;  // If it is better for the first.
+};
+
 class Search {
  public:
   Search(const layout::Problem& problem, const Schedule& schedule, const Patience& patience)
       : problem_(problem), schedule_(schedule), patience_(patience) {}
 
+  std::optional<Plan> run() const { return finish(rank()); }
+
   // Few blocks pad less, and many fit and balance. Goes up until it has got worse three times, or
   // clearly worse with a block for each thread. Out of patience, it takes the first that fits.
-  std::optional<Plan> run() {
+  Ranking rank() const {
     const double widest = schedule_.widest();
     std::vector<std::pair<double, std::uint32_t>> scores;
     const double fewest =
         std::max<double>(3 * kept_share(schedule_.stem.charges) * widest / problem_.pool,
                          problem_.fixed_gang.value_or(1));
-    if (fewest > kMostBlocks || !might_fit()) return std::nullopt;
+    if (fewest > kMostBlocks || !might_fit()) return {};
     for (auto blocks = std::bit_ceil(static_cast<std::uint32_t>(fewest)); blocks <= kMostBlocks;
          blocks *= 2) {
       if (const std::optional<double> own = score(blocks)) scores.emplace_back(*own, blocks);
@@ -130,11 +139,21 @@ class Search {
         break;
       }
     }
+    if (scores.empty()) return {};
     std::ranges::sort(scores);
-    if (!scores.empty()) {
-      if (auto plan = with_spared_legs(scores[0].second)) return plan;
+    const auto [least, best] = scores.front();
+    Ranking ranking{.score = least, .sparing = with_spared_legs(best)};
+    if (ranking.sparing) ranking.score = *Search(problem_, *ranking.sparing, patience_).score(best);
+    for (const auto& [own, blocks] : scores) ranking.blocks.push_back(blocks);
+    return ranking;
+  }
+
+  std::optional<Plan> finish(const Ranking& ranking) const {
+    if (ranking.sparing) {
+      if (auto plan = Search(problem_, *ranking.sparing, patience_).finish(ranking.blocks.front()))
+        return plan;
     }
-    for (const auto& [own, blocks] : scores) {
+    for (const std::uint32_t blocks : ranking.blocks) {
       if (std::optional<Plan> plan = finish(blocks)) return plan;
       if (patience_.is_used_up()) break;
     }
@@ -149,7 +168,7 @@ class Search {
   }
 
   // None unless it is better so.
-  std::optional<Plan> with_spared_legs(std::uint32_t blocks) const {
+  std::optional<Schedule> with_spared_legs(std::uint32_t blocks) const {
     const auto is_pinned = [](const PlannedPass& pass) { return pass.pin.has_value(); };
     if (blocks == 1 || schedule_.order.by_sites || std::ranges::any_of(schedule_.passes, is_pinned))
       return std::nullopt;
@@ -159,7 +178,7 @@ class Search {
     for (const Sparing way :
          {Sparing{1.0 * blocks}, Sparing{2.0 * blocks}, Sparing{1.0 * blocks, true}}) {
       if (patience_.is_used_up()) break;
-      auto passes = plan_passes(problem_.network, schedule_.stem, way);
+      auto passes = plan_passes(problem_.network, schedule_.stem, way, schedule_.tile_states);
       if (!passes) continue;
       Schedule sparing{schedule_.order, schedule_.slicing, schedule_.stem, std::move(*passes)};
       const double own =
@@ -168,7 +187,7 @@ class Search {
       least = own;
       best = std::move(sparing);
     }
-    return best ? Search(problem_, *best, patience_).finish(blocks) : std::nullopt;
+    return best;
   }
 
   // That a program with so many blocks is shaped for.
@@ -282,14 +301,48 @@ class Search {
   const Patience& patience_;
 };
 
-// No cut can have a leg of the next pass, so large tiles may leave too few states for the blocks.
-std::optional<Plan> with_small_tiles(const layout::Problem& problem, const Schedule& schedule,
-                                     const Patience& patience) {
-  auto passes = plan_passes(problem.network, schedule.stem, {}, kSmallTileStates);
-  if (!passes || passes->size() <= schedule.passes.size()) return std::nullopt;
-  const Schedule small{schedule.order, schedule.slicing, schedule.stem, std::move(*passes),
-                       schedule.sweeps_back};
-  return Search(problem, small, patience).run();
+// None if its passes are the same, or if a tile has too many rows.
+std::optional<Schedule> with_tiles(const Network& network, const Schedule& usual, double states) {
+  std::optional passes = plan_passes(network, usual.stem, {}, states);
+  if (!passes || std::ranges::equal(*passes, usual.passes, {}, &PlannedPass::steps,
+                                    &PlannedPass::steps)) {
+    return std::nullopt;
+  }
+  Schedule own{usual.order, usual.slicing, usual.stem, std::move(*passes), usual.sweeps_back, states};
+  if (own.most_rows() > std::max<double>(kTileRows, usual.most_rows())) return std::nullopt;
+  return own;
+}
+
+// The limit on a tile counts its dense states, of which the charges may allow very few. Larger
+// tiles then save passes. But no cut can have a leg of the next pass, so smaller ones may give
+// better blocks, or the only ones that fit. See journal/decisions/sector-kernels.md.
+std::optional<Plan> with_best_tiles(const layout::Problem& problem, const Schedule& usual,
+                                    const Patience& patience) {
+  const Search search(problem, usual, patience);
+  const Ranking ranking = search.rank();
+  if (!usual.slicing.empty()) return search.finish(ranking);
+  if (!usual.sweeps_back && usual.work() > kWorkToTryTiles && !ranking.blocks.empty()) {
+    std::optional<Schedule> best;
+    Ranking of_best{.score = ranking.score / kClearlyCheaper};
+    const auto offer = [&](double states, double most_work) {
+      std::optional own =
+          patience.is_used_up() ? std::nullopt : with_tiles(problem.network, usual, states);
+      if (!own) return false;
+      if (own->work() > most_work * usual.work()) return true;
+      if (Ranking ranked = Search(problem, *own, patience).rank(); ranked.score < of_best.score) {
+        best = std::move(own);
+        of_best = std::move(ranked);
+      }
+      return true;
+    };
+    for (double states = kLargeTileStates; states > kTileStates && !offer(states, 1);) states /= 4;
+    offer(kSmallTileStates, kMostWorkOfSmallTiles);
+    if (auto plan = best ? Search(problem, *best, patience).finish(of_best) : std::nullopt)
+      return plan;
+  }
+  if (std::optional<Plan> plan = search.finish(ranking)) return plan;
+  const std::optional small = with_tiles(problem.network, usual, kSmallTileStates);
+  return small ? Search(problem, *small, patience).run() : std::nullopt;
 }
 
 }  // namespace
@@ -323,8 +376,7 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
   for (; best && best->work() <= kMostSlicingOverhead * work_as_asked;
        best = sliced_further(network, *best, SlicingAim::kWidth, options)) {
     const layout::Problem problem(network, best->order.path, best->slicing, profile, options);
-    std::optional<Plan> plan = Search(problem, *best, patience).run();
-    if (!plan && best->slicing.empty()) plan = with_small_tiles(problem, *best, patience);
+    std::optional<Plan> plan = with_best_tiles(problem, *best, patience);
     if (!plan && patience.is_used_up()) break;
     if (!plan) continue;
     plan->prediction.unsliced_flops = plan->prediction.flops * (unsliced_work / best->work());

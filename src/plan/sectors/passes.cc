@@ -305,7 +305,11 @@ std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element
           1.0 * one.states * count_states(spectators, group.subtract(active.total, one.charge));
     return states;
   };
-  pass.elements = with_spectators(sectors_of(charges, active.legs));
+  const auto count_elements = [&](const Sectors& rows) {
+    pass.elements = with_spectators(rows);
+    for (const Sector& one : rows) pass.rows = std::max<double>(pass.rows, one.states);
+  };
+  count_elements(sectors_of(charges, active.legs));
   pass.work = kCostOfPassRow * pass.elements / 2;
   for (const SectorStep& step : steps) {
     hang_detection::tick();
@@ -320,7 +324,7 @@ std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element
     if (std::max<double>(states, dense_volume(charges, active.legs)) > kMostTileStates)
       return std::nullopt;
     pass.tape_rows += read / lanes_of(element);
-    pass.elements = with_spectators(
+    count_elements(
         combined(group, sectors_of(charges, std::span(active.legs).subspan(rest.size())), of_rest));
     pass.work += kCostOfStepRow * (read + pass.elements);
     pass.multiply_adds += multiply_adds;
@@ -348,6 +352,7 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
     if (!fits) return;
     pass.made = std::move(own->made);
     pass.states = own->states;
+    pass.rows = own->rows;
     pass.operand_elements = own->operand_elements;
     pass.elements = std::max(pass.elements, own->elements);
     pass.tape_rows = std::max(pass.tape_rows, own->tape_rows);

@@ -36,6 +36,7 @@ struct PlannedPass {
   double multiply_adds = 0;
   double work = 0;    // As RunCost::weighted_multiply_adds.
   double states = 0;  // Of the legs that it touches, summed over its steps.
+  double rows = 0;    // Of its largest tile.
   double operand_elements = 0;
   std::size_t spared_legs = 0;
   std::optional<Pin> pin;  // Of its output.

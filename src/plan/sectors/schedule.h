@@ -10,6 +10,7 @@ struct Schedule {
   // Of one slice.
   double sum(double PlannedPass::*figure) const;
   double widest() const;
+  double most_rows() const;  // Of a tile.
   double slices() const;
   double work() const;  // Of all slices.
 
@@ -18,6 +19,7 @@ struct Schedule {
   Stem stem;
   std::vector<PlannedPass> passes;
   bool sweeps_back = false;  // For environments.
+  double tile_states = kTileStates;
 };
 
 // Kets and bras merged or apart, whichever is less work. None if sectors cannot follow the order.

@@ -118,7 +118,9 @@ void replay(const Path& npz, double share) {
   PlanOptions options{.share = share, .insists_on_symmetry = true};
   options.symmetry = find_symmetry(network, leaves);
   if (!options.symmetry) options.symmetry = find_mirror_alone(network, leaves);
+  const std::clock_t start = std::clock();
   const Plan plan = make_plan(network, {.nodes = 512, .memory = 64 * MiB, .cores = 32}, options);
+  const double planning = 1.0 * (std::clock() - start) / CLOCKS_PER_SEC;
   ColdMemory inputs, outputs;
   Times all;
   for (const auto& [phase, blocks] : sample_phases(plan.program)) {
@@ -128,10 +130,10 @@ void replay(const Path& npz, double share) {
     all.check += own.check * blocks;
   }
   fmt::print(
-      "{}: {:.0f} GFlop, {} sent, gang {}, predicted {:.2f}; tables {:.2f} if for each block, "
+      "{}: {:.0f} GFlop, {} sent, gang {}, predicted {:.2f}; planning {:.2f}, tables {:.2f} if for each block, "
       "answer {:.2f}, check {:.2f}\n",
       npz.stem().string(), plan.prediction.flops / 1e9, format_bytes(plan.prediction.bytes_sent),
-      plan.gang_size, plan.prediction.work.count(), all.tables, all.answer, all.check);
+      plan.gang_size, plan.prediction.work.count(), planning, all.tables, all.answer, all.check);
 }
 
 }  // namespace

@@ -53,8 +53,10 @@ inline constexpr double kMostDenseElements = 0x1p60, kMostBlockElements = 0x1p30
 
 // The dense states of the legs that one pass touches, and those that one step may have at worst.
 inline constexpr double kTileStates = 1 << 14, kMostTileStates = 1 << 19;
-// A job that does not fit tries these before it is sliced. They leave more legs for a cut.
-inline constexpr double kSmallTileStates = 1 << 12;
+// A job of so much work, or about a second of a core, tries these too. It lays the small ones out
+// only if they multiply its work by at most the last number, or if it does not fit otherwise.
+inline constexpr double kWorkToTryTiles = 3e9, kLargeTileStates = 1 << 18,
+                        kSmallTileStates = 1 << 12, kMostWorkOfSmallTiles = 1.25;
 // A smaller tensor has smaller tiles, so that so many states are left for their lanes.
 inline constexpr double kSpectatorStates = 512;
 // The sum of the former over the steps of a phase, whose tables take two bytes for each.
