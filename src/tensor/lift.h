@@ -70,17 +70,25 @@ class Lift {
     prepared_ = i;
   }
 
-  Block next_block() { return {shares() + ((state_ *= kMultiplier) >> kOffsetShift)}; }
+  Block next_block() {
+    return {shares() + ((state_ *= kMultiplier) >> kOffsetShift)};
+  }
 
   // For generated kernels, which draw by themselves.
-  const double* shares() const { return table_.data() + kScales; }
-  std::uint32_t state() const { return state_; }
+  const double* shares() const {
+    return table_.data() + kScales;
+  }
+  std::uint32_t state() const {
+    return state_;
+  }
 
  private:
   static constexpr std::size_t kMostTerms = 2 * kMostTileExtent;
 
   using Pair [[gnu::vector_size(2 * sizeof(double))]] = double;
-  void set_pair(std::size_t first, Pair pair) { std::memcpy(&table_[first], &pair, sizeof pair); }
+  void set_pair(std::size_t first, Pair pair) {
+    std::memcpy(&table_[first], &pair, sizeof pair);
+  }
 
   // Nothing is rounded here, so it has the same bits on every processor.
   static double drawn(const Dither& dither) {

@@ -304,11 +304,12 @@ class Search {
 // None if its passes are the same, or if a tile has too many rows.
 std::optional<Schedule> with_tiles(const Network& network, const Schedule& usual, double states) {
   std::optional passes = plan_passes(network, usual.stem, {}, states);
-  if (!passes || std::ranges::equal(*passes, usual.passes, {}, &PlannedPass::steps,
-                                    &PlannedPass::steps)) {
+  if (!passes ||
+      std::ranges::equal(*passes, usual.passes, {}, &PlannedPass::steps, &PlannedPass::steps)) {
     return std::nullopt;
   }
-  Schedule own{usual.order, usual.slicing, usual.stem, std::move(*passes), usual.sweeps_back, states};
+  Schedule own{usual.order,        usual.slicing,     usual.stem,
+               std::move(*passes), usual.sweeps_back, states};
   if (own.most_rows() > std::max<double>(kTileRows, usual.most_rows())) return std::nullopt;
   return own;
 }

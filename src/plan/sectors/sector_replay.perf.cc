@@ -130,7 +130,8 @@ void replay(const Path& npz, double share) {
     all.check += own.check * blocks;
   }
   fmt::print(
-      "{}: {:.0f} GFlop, {} sent, gang {}, predicted {:.2f}; planning {:.2f}, tables {:.2f} if for each block, "
+      "{}: {:.0f} GFlop, {} sent, gang {}, predicted {:.2f}; planning {:.2f}, tables {:.2f} if for "
+      "each block, "
       "answer {:.2f}, check {:.2f}\n",
       npz.stem().string(), plan.prediction.flops / 1e9, format_bytes(plan.prediction.bytes_sent),
       plan.gang_size, plan.prediction.work.count(), planning, all.tables, all.answer, all.check);

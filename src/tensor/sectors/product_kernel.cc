@@ -27,7 +27,7 @@ class ProductAssembler : generated::VectorAssembler {
 
   std::span<const std::byte> assemble(const ProductSpec& spec) {
     spec_ = spec;
-    start(spec.vector_bytes, false);
+    start(spec.vector_bytes);
     choose_blocks();
     for (const Xbyak::Reg64& saved : {rbx, rbp, r12, r13, r14}) push(saved);
     mov(rows_, HARROW_FIELD(rows));

@@ -22,7 +22,7 @@ SectorWorker::SectorWorker(const PassTables& tables, const BlockTables& block, c
       input_(tables, block, Storage::Side::kInput, data.element, data.input.parts, data.input.exp2),
       output_(tables, block, Storage::Side::kOutput, data.element, data.output),
       kernels_(step_kernels(data.element)),
-      multiplier_(dither_.role, !is_single(data.element) && tables.output_elements >= kLeastGeneratedElements),
+      multiplier_(dither_.role, tables.output_elements >= kLeastGeneratedElements),
       tiles_{scratch, scratch + tables.tile_rows},
       chunks_{tiles_[1] + tables.tile_rows, tiles_[1] + tables.tile_rows + tables.chunk_rows},
       picked_(chunks_[1] + tables.chunk_rows),

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "tensor/passes/care.h"
+#include "tensor/sectors/step_multiplier.h"
 
 namespace harrow::sectors {
 namespace {
@@ -18,6 +19,26 @@ void with_every_instruction_set(const auto& check) {
     check();
   }
   hwy::SetSupportedTargetsForTest(0);
+}
+
+template <class T, Sums kSums>
+Row* multiply_by_generated(const StepCall& call) {
+  return StepMultiplier(call.role, true).multiply(call, kTypeOf<T>, kSums);
+}
+
+template <class T>
+constexpr StepKernels kGenerated{multiply_by_generated<T, Sums::kPlain>,
+                                 multiply_by_generated<T, Sums::kLifted>,
+                                 multiply_by_generated<T, Sums::kTurned>};
+
+// The portable and the generated ones, for each instruction set.
+template <class T>
+void with_all_kernels(const auto& check) {
+  with_every_instruction_set([&] {
+    check(step_kernels(kTypeOf<T>));
+    SCOPED_TRACE("generated");
+    check(kGenerated<T>);
+  });
 }
 
 // One product, whose terms are rows in a random order.
@@ -43,12 +64,13 @@ struct Example {
 
   T* lanes(std::size_t row) { return reinterpret_cast<T*>(&rows[row]); }
 
-  std::vector<T> multiply(Row* (*kernel)(const StepCall&), Lift* lift = nullptr) {
+  std::vector<T> multiply(const auto& kernel, Lift* lift = nullptr) {
     std::vector<Row> output(product.groups * product.columns);
     LineRequests requests;
-    const Row* const end = kernel({rows.data(), sources.data(), std::span(&product, 1),
-                                   std::as_bytes(std::span(matrix)).data(), output.data(),
-                                   lift ? Role::kDoubleCheck : Role::kAnswer, lift, &requests});
+    const Row* const end =
+        kernel(StepCall{rows.data(), sources.data(), std::span(&product, 1),
+                        std::as_bytes(std::span(matrix)).data(), output.data(),
+                        lift ? Role::kDoubleCheck : Role::kAnswer, lift, &requests});
     EXPECT_EQ(end, output.data() + output.size());
     return {reinterpret_cast<const T*>(output.data()), reinterpret_cast<const T*>(end)};
   }
@@ -82,9 +104,8 @@ using Elements = testing::Types<double, Complex>;
 TYPED_TEST_SUITE(StepKernelTest, Elements);
 
 TYPED_TEST(StepKernelTest, EveryShapeGivesItsSums) {
-  with_every_instruction_set([] {
-    const StepKernels& kernels = step_kernels(kTypeOf<TypeParam>);
-    for (const int terms : {1, 2, 3, 4, 5, 6, 7, 8, 9, 16, 17, 50}) {
+  with_all_kernels<TypeParam>([](const StepKernels& kernels) {
+    for (const int terms : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 16, 17, 19, 32, 50}) {
       Lift lift({.seed = 1}, 2 * terms);
       for (const int columns : {1, 2, 3, 4, 5, 6, 7, 8, 9, 17}) {
         for (const int groups : {1, 5, 7}) {
@@ -100,11 +121,49 @@ TYPED_TEST(StepKernelTest, EveryShapeGivesItsSums) {
   });
 }
 
+// One multiplier meets more shapes than its thread has room for, and then all of them again.
+TYPED_TEST(StepKernelTest, GeneratedKernelsGiveThePortableBits) {
+  with_every_instruction_set([] {
+    StepMultiplier multiplier(Role::kAnswer, true);
+    const std::vector<const std::byte*> lines(5);
+    for (int round = 0; round < 2; ++round) {
+      for (int terms = 1; terms <= ProductSpec::kMostTerms + 1; ++terms) {
+        for (const int columns : {1, 2, 3, 4, 5, 6, 7, 8, 15, 23}) {
+          Example<TypeParam> example(6, terms, columns);
+          multiplier.request({lines.data(), lines.data() + lines.size(), 100});
+          ASSERT_EQ(example.multiply([&](const StepCall& call) {
+            return multiplier.multiply(call, kTypeOf<TypeParam>, Sums::kPlain);
+          }),
+                    example.multiply(step_kernels(kTypeOf<TypeParam>).multiply_plainly))
+              << terms << " x " << columns;
+        }
+      }
+    }
+  });
+}
+
+TEST(StepKernel, RealLiftedSumsKeepSmallTermsOnAverage) {
+  constexpr int kDraws = 4000;
+  with_all_kernels<double>([](const StepKernels& kernels) {
+    if (!lifts({.role = Role::kDoubleCheck}, ElementType::kFloat64)) return;
+    for (const int terms : {2, 8, 32}) {
+      Example<double> example(1, terms, 1);
+      std::ranges::fill(example.matrix, 1);
+      for (int k = 0; k < terms; ++k) *example.lanes(example.sources[k]) = k == 0 ? 1.5 : 0x1p-55;
+      double kept = 0;
+      for (std::uint64_t seed = 0; seed < kDraws; ++seed) {
+        Lift lift({.seed = seed}, terms);
+        kept += (example.multiply(kernels.multiply_lifted, &lift)[0] - 1.5) * 0x1p55 / kDraws;
+      }
+      EXPECT_NEAR(kept, terms - 1, 0.35 * std::sqrt(terms));
+    }
+  });
+}
+
 // Each small term is an eighth of the last place of the first, and a plain sum drops them all.
 TEST(StepKernel, LiftedSumsKeepSmallTermsOnAverage) {
   constexpr int kDraws = 4000;
-  with_every_instruction_set([] {
-    const StepKernels& kernels = step_kernels(ElementType::kComplex128);
+  with_all_kernels<Complex>([](const StepKernels& kernels) {
     if (!lifts({.role = Role::kDoubleCheck}, ElementType::kComplex128)) return;
     for (const int terms : {3, 16}) {
       Example<Complex> example(1, terms, 1);
@@ -125,8 +184,7 @@ TEST(StepKernel, LiftedSumsKeepSmallTermsOnAverage) {
 
 // Each has one small term, of an eighth of a last place.
 TEST(StepKernel, EqualSumsShowTheirSmallTermsInEveryCheck) {
-  with_every_instruction_set([] {
-    const StepKernels& kernels = step_kernels(ElementType::kComplex128);
+  with_all_kernels<Complex>([](const StepKernels& kernels) {
     if (!lifts({.role = Role::kDoubleCheck}, ElementType::kComplex128)) return;
     Example<Complex> example(64, 2, 12);
     std::ranges::fill(example.matrix, 1);

@@ -36,8 +36,9 @@ ProductSpec::Kernel StepMultiplier::find_kernel(const Product& product, ElementT
 inline ProductSpec::Kernel StepMultiplier::kernel_for(const Product& product, ElementType type,
                                                       Sums sums) {
   constexpr std::uint64_t kMixer = 0x9e3779b97f4a7c15;
-  const std::uint64_t key = std::uint64_t{product.terms} << 32 | std::uint64_t{product.columns} << 16 |
-                            static_cast<std::uint64_t>(type) << 8 | static_cast<std::uint64_t>(sums);
+  const std::uint64_t key =
+      std::uint64_t{product.terms} << 32 | std::uint64_t{product.columns} << 16 |
+      static_cast<std::uint64_t>(type) << 8 | static_cast<std::uint64_t>(sums);
   Recent& recent = recent_[key * kMixer >> (64 - kRecentLog2)];
   if (recent.key != key) [[unlikely]]
     recent = {key, find_kernel(product, type, sums)};

@@ -32,7 +32,8 @@ class StepMultiplier {
   generated::KernelCache* cache_;
   Role role_;
   ProductCursor cursor_{};
-  std::array<Recent, 1 << kRecentLog2> recent_;  // A product is too short for a search in the cache.
+  std::array<Recent, 1 << kRecentLog2>
+      recent_;  // A product is too short for a search in the cache.
 };
 
 }  // namespace harrow::sectors

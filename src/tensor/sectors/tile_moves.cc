@@ -26,14 +26,14 @@ HWY_INLINE auto widened(V numbers, std::index_sequence<kPlaces...>) {
 }
 
 // Adds up squares, none of which underflows.
-template <class Real>
 class Squares {
  public:
   // Each `chain` waits only for itself.
   template <class V>
   HWY_INLINE void add(std::size_t chain, V numbers) {
     Whole whole = widened(numbers, std::make_index_sequence<kNumbersIn<Whole>>());
-    if constexpr (!HWY_NATIVE_FMA) whole = summation::sizes(whole) + std::sqrt(kSquaresFloor<Real>);
+    if constexpr (!HWY_NATIVE_FMA)
+      whole = summation::sizes(whole) + std::sqrt(kSquaresFloor<double>);
     sums_[chain % 4] = multiply_add(whole, whole, sums_[chain % 4]);
   }
 
@@ -42,8 +42,8 @@ class Squares {
   }
 
  private:
-  using Whole = Vector<Real>;
-  static constexpr Whole kFloor = Whole() + kSquaresFloor<Real>;
+  using Whole = Vector<double>;
+  static constexpr Whole kFloor = Whole() + kSquaresFloor<double>;
 
   Whole sums_[4] = {kFloor, kFloor, kFloor, kFloor};
 };
@@ -65,7 +65,7 @@ double move_run(const TileCopy copy, const LaneRun run) {
   }
   using V = Vector<RealOf<T>, std::min(kBytes, kVectorBytes)>;
   const std::size_t beyond = run.lanes * sizeof(T) - kBytes;
-  Squares<RealOf<T>> squares;
+  Squares squares;
   for (std::size_t i = 0; i < copy.count; ++i) {
     const PieceStart& piece = copy.pieces[copy.places[i].piece];
     const RealOf<T> excess = piece.scale.excess, most = piece.scale.most;
@@ -104,8 +104,7 @@ struct Stretches {
 // true one, which is written after them.
 template <class T, Move kMove, std::size_t kSide = kVectorBytes / sizeof(T)>
 HWY_INLINE void transpose_stretches(const TileCopy& copy, const Stretches<T>& own,
-                                    std::size_t first_row, std::size_t rows,
-                                    Squares<RealOf<T>>& squares) {
+                                    std::size_t first_row, std::size_t rows, Squares& squares) {
   constexpr bool kGather = kMove != Move::kScatter;
   if constexpr (kSide > 1) {
     if (rows < kSide)
@@ -171,7 +170,7 @@ double move_stretches(const TileCopy copy, const std::uint32_t* rows, std::uint3
     return copy.pieces[place.piece].data + place.offset * sizeof(T);
   };
   const bool streams = !kGather && copy.streams;
-  Squares<RealOf<T>> squares;
+  Squares squares;
   for (std::size_t i = 0, first_row = 0; i < copy.count; first_row += rows[i++]) {
     for (std::size_t lane = 0; lane < own.kLanes; ++lane) {
       const Place place = copy.places[std::min<std::size_t>(lane, lanes - 1) * copy.count + i];
