@@ -216,7 +216,10 @@ class Search {
     std::optional phases = plan_phases(schedule_.stem, schedule_.passes,
                                        {blocks, small_block, wants_environments()}, element, rates);
     if (!phases) return std::nullopt;
-    if (use == Use::kRun && !wants_environments()) order_legs(schedule_.stem.charges, *phases);
+    if (use == Use::kRun && !wants_environments()) {
+      order_legs(schedule_.stem.charges, *phases);
+      fill_small_tiles(schedule_.stem.charges, *phases);
+    }
     Program program = build_program(problem_, schedule_.stem, std::move(*phases), rates);
     layout::assign_threads(program, problem_.profile.threads, problem_, rates.gang_size());
     layout::place_replicated_values(program);
@@ -301,45 +304,62 @@ class Search {
   const Patience& patience_;
 };
 
-// None if its passes are the same, or if a tile has too many rows.
+// None if its passes are the same.
 std::optional<Schedule> with_tiles(const Network& network, const Schedule& usual, double states) {
   std::optional passes = plan_passes(network, usual.stem, {}, states);
-  if (!passes ||
-      std::ranges::equal(*passes, usual.passes, {}, &PlannedPass::steps, &PlannedPass::steps)) {
-    return std::nullopt;
+  const auto steps = &PlannedPass::steps;
+  if (!passes || std::ranges::equal(*passes, usual.passes, {}, steps, steps)) return std::nullopt;
+  return Schedule{usual.order,        usual.slicing,     usual.stem,
+                  std::move(*passes), usual.sweeps_back, states};
+}
+
+bool tiles_stay_in_cache(const Schedule& schedule) {
+  double rows = 0;
+  for (const PlannedPass& pass : schedule.passes) {
+    if (pass.most_rows > kMostRowsOfLargeTile) return false;
+    rows += pass.work * pass.mean_rows;
   }
-  Schedule own{usual.order,        usual.slicing,     usual.stem,
-               std::move(*passes), usual.sweeps_back, states};
-  if (own.most_rows() > std::max<double>(kTileRows, usual.most_rows())) return std::nullopt;
-  return own;
+  return rows <= kTileRows * schedule.sum(&PlannedPass::work);
+}
+
+std::optional<Schedule> with_large_tiles(const Network& network, const Schedule& usual) {
+  std::optional<Schedule> best;
+  for (const double states : kLargeTileStates) {
+    std::optional<Schedule> own = with_tiles(network, usual, states);
+    if (own && !tiles_stay_in_cache(*own)) break;
+    if (own && (!best || own->work() < best->work())) best = std::move(own);
+  }
+  return best;
 }
 
 // The limit on a tile counts its dense states, of which the charges may allow very few. Larger
 // tiles then save passes. But no cut can have a leg of the next pass, so smaller ones may give
-// better blocks, or the only ones that fit. See journal/decisions/sector-kernels.md.
+// better blocks. None unless it beats `score`. See journal/decisions/sector-kernels.md.
+std::optional<Plan> with_other_tiles(const layout::Problem& problem, const Schedule& usual,
+                                     double score, const Patience& patience) try {
+  std::optional<Schedule> best;
+  Ranking of_best{.score = score / kClearlyCheaper};
+  const auto offer = [&](std::optional<Schedule> own, double most_work) {
+    if (!own || own->work() > most_work * usual.work() || patience.is_used_up()) return;
+    if (Ranking ranking = Search(problem, *own, patience).rank(); ranking.score < of_best.score) {
+      best = std::move(own);
+      of_best = std::move(ranking);
+    }
+  };
+  offer(with_large_tiles(problem.network, usual), 1 / kClearlyCheaper);
+  offer(with_tiles(problem.network, usual, kSmallTileStates), kMostWorkOfSmallTiles);
+  return best ? Search(problem, *best, patience).finish(of_best) : std::nullopt;
+} catch (const TooWideForTiles&) {
+  return std::nullopt;
+}
+
 std::optional<Plan> with_best_tiles(const layout::Problem& problem, const Schedule& usual,
                                     const Patience& patience) {
   const Search search(problem, usual, patience);
   const Ranking ranking = search.rank();
   if (!usual.slicing.empty()) return search.finish(ranking);
   if (!usual.sweeps_back && usual.work() > kWorkToTryTiles && !ranking.blocks.empty()) {
-    std::optional<Schedule> best;
-    Ranking of_best{.score = ranking.score / kClearlyCheaper};
-    const auto offer = [&](double states, double most_work) {
-      std::optional own =
-          patience.is_used_up() ? std::nullopt : with_tiles(problem.network, usual, states);
-      if (!own) return false;
-      if (own->work() > most_work * usual.work()) return true;
-      if (Ranking ranked = Search(problem, *own, patience).rank(); ranked.score < of_best.score) {
-        best = std::move(own);
-        of_best = std::move(ranked);
-      }
-      return true;
-    };
-    for (double states = kLargeTileStates; states > kTileStates && !offer(states, 1);) states /= 4;
-    offer(kSmallTileStates, kMostWorkOfSmallTiles);
-    if (auto plan = best ? Search(problem, *best, patience).finish(of_best) : std::nullopt)
-      return plan;
+    if (auto plan = with_other_tiles(problem, usual, ranking.score, patience)) return plan;
   }
   if (std::optional<Plan> plan = search.finish(ranking)) return plan;
   const std::optional small = with_tiles(problem.network, usual, kSmallTileStates);

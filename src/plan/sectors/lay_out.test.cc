@@ -39,5 +39,29 @@ TEST(LayOutInSectors, AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits) {
   EXPECT_TRUE(lay_out_in(256 * MiB, passed));
 }
 
+// Three parities allow an eighth of the states, so five bonds of 8 make only 4,096 rows.
+TEST(LayOutInSectors, TilesTakeMoreLegsIfTheChargesAllowFewOfTheirStates) {
+  const layout::Example lattice = layout::strip_example(8, 30, 8);
+  PlanOptions options{.path = lattice.path};
+  Symmetry& parities = options.symmetry.emplace();
+  parities.charges.group.orders = {2, 2, 2};
+  Basis& basis = parities.charges.bases.emplace_back();
+  for (Charge value = 0; value < 8; ++value)
+    basis.push_back((value & 1) | (value & 2) << 15 | (value & 4) << 30);
+  for (const Indices& axes : lattice.network.inputs) {
+    TensorCharges& tensor = parities.tensors.emplace_back();
+    for (const IndexId index : axes) tensor.axes.emplace_back(index, 0);
+  }
+  const auto laid_out =
+      lay_out_in_sectors(lattice.network, lattice.path, {}, options, {}, Seconds(INFINITY));
+  ASSERT_TRUE(laid_out);
+  std::size_t steps = 0, passes = 0;
+  for (const auto& [result, phase] : laid_out->plan.program.sector_phases) {
+    passes += phase.shape.passes.size();
+    for (const SectorPassShape& pass : phase.shape.passes) steps += pass.steps.size();
+  }
+  EXPECT_GT(1.0 * steps / passes, 100);
+}
+
 }  // namespace
 }  // namespace harrow

@@ -79,6 +79,29 @@ SectorLegs legs_of(const Cut& one, const Cut& other) {
   return legs;
 }
 
+std::vector<std::uint32_t> idle_legs(const ChargeTable& charges, SectorTensor tensor,
+                                     const Cut& blocks, const SectorPassShape& pass) {
+  SectorLegs spectators = tensor.legs;
+  std::erase_if(spectators, [&](SectorLeg leg) { return Side{&pass}.is_active(leg); });
+  SectorLegs widest = tensor.legs = without(tensor.legs, spectators);
+  for (const SectorStep& step : pass.steps) {
+    tensor = after_step(charges.group, std::move(tensor), step);
+    if (dense_volume(charges, tensor.legs) > dense_volume(charges, widest)) widest = tensor.legs;
+  }
+  std::vector<std::uint32_t> idle;
+  double lanes = 1.0 * dense_volume(charges, spectators) / blocks.parts;
+  for (const SectorLeg leg : without(spectators, blocks.legs)) {
+    widest.push_back(leg);
+    lanes /= charges.bases[leg.basis].size();
+    if (lanes < kSpectatorStates || dense_volume(charges, widest) > kSmallTileStates ||
+        mean_length(charges, widest) > kFilledRows) {
+      break;
+    }
+    idle.push_back(leg.index);
+  }
+  return idle;
+}
+
 }  // namespace
 
 void order_legs(const ChargeTable& charges, std::span<PlannedPhase> phases) {
@@ -105,6 +128,18 @@ void order_legs(const ChargeTable& charges, std::span<PlannedPhase> phases) {
       }
       tensor.legs = best_order(charges, tensor.legs, writer, reader);
       pass.order = indices_of(tensor.legs);
+    }
+  }
+}
+
+void fill_small_tiles(const ChargeTable& charges, std::span<PlannedPhase> phases) {
+  for (PlannedPhase& planned : phases) {
+    SectorRunShape& shape = planned.phase.shape;
+    SectorTensor tensor = shape.input;
+    for (SectorPassShape& pass : shape.passes) {
+      hang_detection::tick();
+      pass.idle = idle_legs(charges, tensor, shape.block_cut, pass);
+      tensor = after_pass(charges.group, std::move(tensor), pass);
     }
   }
 }

@@ -14,4 +14,8 @@ namespace harrow::sectors {
 // It changes no size and no step.
 void order_legs(const ChargeTable& charges, std::span<PlannedPhase> phases);
 
+// Each tile takes a walk through the tables, and each of its steps a few calls. So one of few rows
+// takes in some spectators. They are its input's first, and leave the runs of lanes as they are.
+void fill_small_tiles(const ChargeTable& charges, std::span<PlannedPhase> phases);
+
 }  // namespace harrow::sectors

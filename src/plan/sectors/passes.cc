@@ -298,7 +298,7 @@ std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element
   }
   PlannedPass pass;
   const Sectors spectators = sectors_of(charges, tensor.legs);
-  const auto with_spectators = [&](const Sectors& own) {
+  const auto with_spectators = [&](std::span<const Sector> own) {
     double states = 0;
     for (const Sector& one : own)
       states +=
@@ -307,7 +307,14 @@ std::optional<PlannedPass> count(const ChargeTable& charges, ElementType element
   };
   const auto count_elements = [&](const Sectors& rows) {
     pass.elements = with_spectators(rows);
-    for (const Sector& one : rows) pass.rows = std::max<double>(pass.rows, one.states);
+    double mean = 0;
+    for (const Sector& one : rows) {
+      const double share = with_spectators(std::span(&one, 1)) / pass.elements;
+      if (!(share > 0)) continue;
+      pass.most_rows = std::max<double>(pass.most_rows, one.states);
+      mean += share * one.states;
+    }
+    pass.mean_rows = std::max(pass.mean_rows, mean);
   };
   count_elements(sectors_of(charges, active.legs));
   pass.work = kCostOfPassRow * pass.elements / 2;
@@ -352,7 +359,8 @@ bool count_slices(const Stem& stem, ElementType element, SectorRunShape& run, Pl
     if (!fits) return;
     pass.made = std::move(own->made);
     pass.states = own->states;
-    pass.rows = own->rows;
+    pass.most_rows = std::max(pass.most_rows, own->most_rows);
+    pass.mean_rows = std::max(pass.mean_rows, own->mean_rows);
     pass.operand_elements = own->operand_elements;
     pass.elements = std::max(pass.elements, own->elements);
     pass.tape_rows = std::max(pass.tape_rows, own->tape_rows);

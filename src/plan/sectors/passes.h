@@ -34,9 +34,9 @@ struct PlannedPass {
   double elements = 0;
   double tape_rows = 0;  // Of the tensors before each of its steps, in all.
   double multiply_adds = 0;
-  double work = 0;    // As RunCost::weighted_multiply_adds.
-  double states = 0;  // Of the legs that it touches, summed over its steps.
-  double rows = 0;    // Of its largest tile.
+  double work = 0;                      // As RunCost::weighted_multiply_adds.
+  double states = 0;                    // Of the legs that it touches, summed over its steps.
+  double most_rows = 0, mean_rows = 0;  // Of a tile at its widest step. The mean is over entries.
   double operand_elements = 0;
   std::size_t spared_legs = 0;
   std::optional<Pin> pin;  // Of its output.

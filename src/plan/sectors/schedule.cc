@@ -20,10 +20,6 @@ double Schedule::widest() const {
   return std::ranges::max_element(passes, {}, &PlannedPass::elements)->elements;
 }
 
-double Schedule::most_rows() const {
-  return std::ranges::max_element(passes, {}, &PlannedPass::rows)->rows;
-}
-
 double Schedule::slices() const {
   double count = 1;
   for (const SlicedIndex& sliced : slicing) count *= sliced.factor;

@@ -10,7 +10,6 @@ struct Schedule {
   // Of one slice.
   double sum(double PlannedPass::*figure) const;
   double widest() const;
-  double most_rows() const;  // Of a tile.
   double slices() const;
   double work() const;  // Of all slices.
 

@@ -53,13 +53,17 @@ inline constexpr double kMostDenseElements = 0x1p60, kMostBlockElements = 0x1p30
 
 // The dense states of the legs that one pass touches, and those that one step may have at worst.
 inline constexpr double kTileStates = 1 << 14, kMostTileStates = 1 << 19;
-// A job of so much work, or about a second of a core, tries these too. It lays the small ones out
-// only if they multiply its work by at most the last number, or if it does not fit otherwise.
-inline constexpr double kWorkToTryTiles = 3e9, kLargeTileStates = 1 << 18,
-                        kSmallTileStates = 1 << 12, kMostWorkOfSmallTiles = 1.25;
+// A job of so much work, or about a second of a core, tries other tiles too.
+inline constexpr double kWorkToTryTiles = 3e9;
+// Large ones may have so many rows, if they have no more than kTileRows on average.
+inline constexpr double kLargeTileStates[] = {1 << 16, 1 << 18}, kMostRowsOfLargeTile = 24576;
+// Small ones are laid out if they multiply the work by at most this, or if nothing else fits.
+inline constexpr double kSmallTileStates = 1 << 12, kMostWorkOfSmallTiles = 1.2;
 // A smaller tensor has smaller tiles, so that so many states are left for their lanes.
 inline constexpr double kSpectatorStates = 512;
-// The sum of the former over the steps of a phase, whose tables take two bytes for each.
+// A tile takes in spectators while an average entry's has at most so many rows.
+inline constexpr double kFilledRows = 128;
+// The sum of a tile's states over the steps of a phase, whose tables take two bytes for each.
 inline constexpr double kPhaseStates = 1 << 19;
 // The elements of a phase's operands, which are all held at once.
 inline constexpr double kPhaseOperandElements = 1 << 19;
