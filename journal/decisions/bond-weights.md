@@ -36,6 +36,13 @@ Lost sectors of 400 rounds in a job of 10^9 flops, as wrong answers that passed 
 | 5, each followed by four | 0 | **2** | 0 |
 | 6 or 8, each followed by four | 3 | 3 | 3 |
 
+The 22 small lattices of the physical night kept their flops and their number of runs, so none lost its mirror or its real form. On 32 nodes, the two cylinders also took two runs. The whole night was not timed.
+
+| trials, without a cluster | errors above the tolerance that were missed | false alarms |
+|---|---|---|
+| 16 of each of 101 families | 0 of 336 | 4 of 910; those four families have as many without the change |
+| 216 hard ones, of gauges, underflows and shrunk sectors | 0 of 122 | 2 of 61, as without the change |
+
 ## Options
 
 | option | why not |
