@@ -145,15 +145,15 @@ class Planner {
     std::optional<Plan> sparse = plan_in_sectors(rough);
     if (!sparse) return plan_densely_or_advise(rough.path);
     warn_if_sectors_are_dear(*sparse, rough.path);
-    if (options_.insists_on_symmetry) return std::move(*sparse);
     const Seconds time = sparse->prediction.time;
+    if (options_.share < 1) size_for_whole_cluster(*sparse);
+    if (options_.insists_on_symmetry) return std::move(*sparse);
     const double needed_gain = rough.flops > sectors::kClearGainInFlops * sparse->prediction.flops
                                    ? 1
                                    : sectors::kClearGain;
     // Dense slices share work, and these do not.
     const bool may_lose_by_slices =
         sparse->slices > 1 && rough.flops < sectors::kClearGainOfSlices * sparse->prediction.flops;
-    if (options_.share < 1) size_for_whole_cluster(*sparse);
     const double cost = cost_of(*sparse);
     const std::string encoded = encode(*std::exchange(sparse, std::nullopt));
     try {

@@ -7,10 +7,7 @@
 namespace harrow {
 namespace {
 
-// Of a lattice that conserves parity.
-std::optional<SectorPlan> lay_out_in(Bytes memory, Seconds processor_time,
-                                     const Deadline& deadline = {}) {
-  const layout::Example lattice = layout::strip_example(10, 10, 4);
+PlanOptions with_parity(const layout::Example& lattice) {
   PlanOptions options;
   options.path = rough_plan(lattice.network, {}, {}).path;
   Symmetry& parity = options.symmetry.emplace();
@@ -20,8 +17,26 @@ std::optional<SectorPlan> lay_out_in(Bytes memory, Seconds processor_time,
     TensorCharges& tensor = parity.tensors.emplace_back();
     for (const IndexId index : axes) tensor.axes.emplace_back(index, 0);
   }
-  return lay_out_in_sectors(lattice.network, lattice.path, {.memory = memory}, options, deadline,
-                            processor_time);
+  return options;
+}
+
+std::optional<SectorPlan> lay_out_in(Bytes memory, Seconds processor_time,
+                                     const Deadline& deadline = {}) {
+  const layout::Example lattice = layout::strip_example(10, 10, 4);
+  return lay_out_in_sectors(lattice.network, lattice.path, {.memory = memory}, with_parity(lattice),
+                            deadline, processor_time);
+}
+
+// A norm's mirror is planned so, and then compared with a dense plan.
+TEST(LayOutInSectors, APlanThatInsistsOnThemIsPredictedForTheWholeOfABusyCluster) {
+  const layout::Example lattice = layout::strip_example(12, 30, 4);
+  const ClusterProfile cluster{.nodes = 512, .memory = 64 * MiB, .cores = 32};
+  PlanOptions options = with_parity(lattice);
+  options.share = 1.0 / 16;
+  options.insists_on_symmetry = true;
+  const Plan plan = make_plan(lattice.network, cluster, options);
+  ASSERT_FALSE(plan.program.sector_phases.empty());
+  EXPECT_LT(plan.prediction.time, plan.prediction.work / 4);
 }
 
 TEST(LayOutInSectors, AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits) {
