@@ -55,6 +55,7 @@ def make_uploads() -> dict[str, bytes]:
         "matrices": upload(chain, path=chain.ssa_path, gang_size=64),
         "samples": upload(ring_of_samples()),
         "norm": upload(strip(10, 10), planning_seconds=0),
+        "proved": upload(real_strip(2, 3)),
         "environments": upload(real_strip(3, 3), environments=True, gang_size=2),
         "split": upload(gates, planning_seconds=0),
         "sectors": upload(symmetric, symmetry=True, gang_size=3),
@@ -70,7 +71,10 @@ def test_planning_can_be_ended_anywhere(tmp_path: Path) -> None:
     for name, body in uploads.items():
         (tmp_path / name).write_bytes(body)
     command = [str(PROGRAM), os.environ.get("HARROW_LAST_VISIT", "1"), *uploads]
-    run = subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True, check=True)
+    environment = os.environ | {"HARROW_TEST_EAGER_PROOFS": "1"}
+    run = subprocess.run(
+        command, cwd=tmp_path, env=environment, stdout=subprocess.PIPE, text=True, check=True
+    )
     print(run.stdout)
     report = dict(line.split(": ", 1) for line in run.stdout.splitlines())
     for name in uploads:

@@ -21,9 +21,9 @@ def plan_of(problem: Problem, **options: Any) -> harrow.Plan:
 @pytest.mark.parametrize("name", ["ground-d2-cylinder", "ground-d3", "quench-d4"])
 def test_a_large_norm_takes_about_half_the_flops(name: str) -> None:
     problem = physical_job(name)
-    plan = plan_of(problem)
+    plan = plan_of(problem, verify=True)  # Or one dense run with a proof might be cheaper.
     assert plan.symmetry == "Z1"
-    assert plan.flops < 0.65 * plan_of(problem, symmetry=False).flops
+    assert plan.flops < 0.65 * plan_of(problem, symmetry=False, verify=True).flops
 
 
 def test_a_norm_whose_mirror_is_slower_stays_dense() -> None:

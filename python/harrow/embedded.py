@@ -51,7 +51,7 @@ class Plan:
 
     # Other than "given" if the values let a cheaper network run. The figures are then that one's,
     # `sliced_indices` is empty, and `ssa_path` is only a rough order.
-    form: Literal["given", "real", "split", "joined"]
+    form: Literal["given", "real", "proved", "split", "joined"]
     symmetry: str | None  # The group that it uses, such as "U(1) x Z2".
     ssa_path: list[tuple[int, int]] = field(repr=False)  # Always over the given tensors.
     sliced_indices: list[Hashable]

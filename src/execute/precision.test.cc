@@ -39,7 +39,7 @@ TEST_F(ExecutorTest, APerturbedRunDiffersFromTheAnswerOnlyInTheLastDigits) {
 TEST_F(ExecutorTest, AProvedAnswerNeedsNoCheckUnlessItBreaksAPremiseOrTheBoundMissesIt) {
   Plan plan = Problem(3000).plan(1);
   plan.checks.audited = true;
-  plan.log2_proved_error = 60;
+  plan.norm_proof = NormProof{.log2_error = 60, .log2_allowed = 62};
   const auto answer = [](double largest, RunningErrors running) {
     ResultSummary summary;
     summary.largest = largest;
@@ -48,10 +48,10 @@ TEST_F(ExecutorTest, AProvedAnswerNeedsNoCheckUnlessItBreaksAPremiseOrTheBoundMi
   };
   const Accuracy proved = proved_accuracy(plan, answer(1, {.exp2 = 100})).value();
   EXPECT_EQ(proved.assurance, Assurance::kBounded);
-  EXPECT_EQ(proved.error_estimate, 0x1p-40);
+  EXPECT_EQ(proved.error_estimate, 0x1p-40 / (1 - 0x1p-40));
   EXPECT_FALSE(proved_accuracy(plan, answer(1, {.exp2 = 100, .underflow = 1e-300})));
   EXPECT_FALSE(proved_accuracy(plan, answer(1, {.exp2 = 100, .unbalanced = true})));
-  for (const double largest : {0.0, 1e-3, 1e9})
+  for (const double largest : {0.0, 1e-3, 0.02, 1e9})
     EXPECT_FALSE(proved_accuracy(plan, answer(largest, {.exp2 = 100})));
 }
 

@@ -17,6 +17,7 @@ struct PlanConstraints {
   bool exact = false;
   bool wide = false;      // It computes in wide numbers, since doubles have lost their digits.
   double most_flops = 0;  // Of one run, unless it is 0.
+  bool unproved = false;  // No proof is tried, since one has missed and left a doubt.
 
   bool operator==(const PlanConstraints&) const = default;
 };
@@ -29,9 +30,9 @@ inline bool may_cure(const PlanConstraints& constraints, const Accuracy& accurac
 }
 
 // Whether a plan took shortcuts that often leave a doubt. Nearly every other one may go on in wide
-// numbers, but hardly any does.
+// numbers or without its proof, but hardly any does.
 inline bool may_well_begin_again(const std::optional<PlanConstraints>& if_in_doubt) {
-  return if_in_doubt && !if_in_doubt->wide;
+  return if_in_doubt && !if_in_doubt->wide && !if_in_doubt->unproved;
 }
 
 }  // namespace harrow

@@ -17,6 +17,7 @@
 #include "network/symmetry/symmetry.h"
 #include "plan/certificate.h"
 #include "plan/checks.h"
+#include "plan/norm_proof.h"
 #include "plan/program.h"
 #include "plan/rates.h"
 
@@ -136,7 +137,7 @@ struct Plan {
   std::optional<std::uint64_t> leaf_identity;
   std::optional<Sampling> sampling;  // Its prediction is then for all the samples.
   // Of the first run, if that was proved for this program and these leaves: see src/proof.
-  std::optional<double> log2_proved_error;
+  std::optional<NormProof> norm_proof;
   std::optional<Certificate> certificate;  // Its first run is then corrected, and may be enough.
 
   std::uint64_t ranges() const { return divide_up(slices, slices_per_range); }

@@ -288,19 +288,31 @@ void Forms::adopt(SplitNetwork split) {
   symmetric_.reset();
 }
 
-}  // namespace
-
-PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submission& submission,
-                           const Planning& planning) {
-  // It comes before the ranking, since a joined diagonal would hide a bond's two ends.
-  if (proves_norms()) {
-    if (auto plan = plan_proved_norm(network, leaf_file, submission, planning))
-      return {std::move(*plan)};
-  }
+PreparedJob plan_unproved(Network network, LeafFile& leaf_file, const Submission& submission,
+                          const Planning& planning) {
   // An environment is a derivative by the tensor as it was given.
   if (!submission.plan.environments) absorb_bond_weights(network, leaf_file);
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   return Forms(std::move(network), leaf_file, submission, planning).first_that_fits(kRanking);
+}
+
+}  // namespace
+
+// A proof is sought before the ranking, since a joined diagonal would hide a bond's two ends.
+PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submission& submission,
+                           const Planning& planning) {
+  std::optional<ProvableNorm> norm = ProvableNorm::find(network, leaf_file, submission, planning);
+  if (norm && !norm->has_rival()) {
+    if (auto proved = norm->plan(leaf_file)) return std::move(*proved);
+    norm.reset();
+  }
+  PreparedJob rival = plan_unproved(std::move(network), leaf_file, submission, planning);
+  if (!norm) return rival;
+  const Prediction predicted = rival.plan.prediction;
+  const std::string encoded = encode_plan(std::exchange(rival.plan, {}));
+  if (auto proved = norm->plan(leaf_file, predicted)) return std::move(*proved);
+  rival.plan = decode_plan(encoded);
+  return rival;
 }
 
 }  // namespace harrow

@@ -16,6 +16,7 @@ GoingOn::Fate GoingOn::keep(const Position& position) {
 
 Plan GoingOn::plan_for(const ClusterProfile& profile, const Deadline& deadline) const {
   Plan plan = relayout_.lay_out(profile, deadline);
+  plan.norm_proof.reset();  // Its one run is then checked by a second.
   Checks& checks = plan.checks;
   if (checks.rounding_bound > 0) {
     // A run may meet roundings of both programs. Each bound is n u / (1 - 2 n u).

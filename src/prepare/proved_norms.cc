@@ -4,15 +4,25 @@
 #include <limits>
 
 #include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/problems.h"
 #include "network/norms/real_leaves.h"
 #include "network/norms/small_tensor.h"
 #include "prepare/tunables.h"
+#include "proof/gauge.h"
 #include "proof/norm_bound.h"
 
 namespace harrow {
 namespace {
 
-// The proof is for one slice of the merged form, in an order of the planner's choice.
+using proof::Layers;
+using proof::TrueNorm;
+
+// For tests and trials: a norm is then proved however small it is, and whatever that costs.
+bool is_eager() {
+  return std::getenv("HARROW_TEST_EAGER_PROOFS") != nullptr;
+}
+
+// The proof is for one slice of its own form, in an order of the planner's choice.
 bool leaves_the_choice_open(const Submission& submission) {
   const PlanRequest& request = submission.plan;
   return !submission.accuracy.verify && submission.accuracy.probe != false &&
@@ -21,37 +31,67 @@ bool leaves_the_choice_open(const Submission& submission) {
          submission.constraints == PlanConstraints();
 }
 
+// The other half is for the form and its plan.
+Bytes memory_of_proof(const Planning& planning) {
+  return planning.memory.value_or(std::numeric_limits<Bytes>::max()) / 2;
+}
+
 // A site is read as complex numbers, and then copied a few times.
-bool fits(const Network& merged, Bytes memory) {
+bool fits(const TrueNorm& norm, Bytes memory) {
   constexpr double kBytesPerEntry = 64;
-  return planning_need(merged) <= memory &&
-         std::ranges::all_of(merged.inputs, [&](const Indices& legs) {
-           return count_elements(merged, legs) * kBytesPerEntry <= static_cast<double>(memory);
+  return planning_need(norm.network) <= memory &&
+         std::ranges::all_of(norm.graph.inputs, [&](const Indices& legs) {
+           return count_elements(norm.graph, legs) * kBytesPerEntry <= static_cast<double>(memory);
          });
 }
 
-bool seems_to_pay(const Network& given, const norms::RealForm& form, const Submission& submission,
-                  const Planning& planning) {
+bool has_large_bonds(const Network& graph) {
+  return std::ranges::any_of(graph.sizes, [](auto size) { return size > 4; });
+}
+
+// Of one run, below which not even the smallest chains would pay.
+double least_flops(const TrueNorm& norm) {
+  double flops = 0;
+  for (const Indices& legs : norm.graph.inputs)
+    flops += kLeastFlopsPerSite + kLeastFlopsPerEntryOfSite * count_elements(norm.graph, legs);
+  return is_eager() ? 0 : flops;
+}
+
+// None if a run in this form does not fit, or is too short to pay for a proof.
+std::optional<Seconds> rough_time(const Network& given, const TrueNorm& norm,
+                                  const Submission& submission, const Planning& planning) {
+  if (!fits(norm, memory_of_proof(planning))) return std::nullopt;
   PlanOptions options = plan_options(submission.plan, given);
   options.share = planning.share;
   options.search_memory = planning.memory;
-  const auto estimate = [&](const Network& network) {
-    const ClusterProfile profile = planning.profile_for(1);
-    return planning.recall_rough ? planning.recall_rough(network, profile, options)
-                                 : rough_plan(network, profile, options, planning.stop);
-  };
-  const RoughPlan merged = estimate(form.network);
-  const norms::LeafCost leaves = norms::cost_of_leaves(given, form);
-  if (merged.excess > 0 || merged.flops < kLeastFlopsToProve ||
-      leaves.elements * sizeof(Complex) > planning.room_for_leaves(merged.fewest_nodes)) {
-    return false;
+  options.may_use_parts = false;
+  const ClusterProfile profile = planning.profile_for(1);
+  const RoughPlan rough = planning.recall_rough
+                              ? planning.recall_rough(norm.network, profile, options)
+                              : rough_plan(norm.network, profile, options, planning.stop);
+  double elements = 0;
+  for (const Indices& axes : norm.network.inputs) elements += count_elements(norm.network, axes);
+  if (rough.excess > 0 || rough.flops < least_flops(norm) ||
+      2 * elements * sizeof(Complex) > planning.room_for_leaves(rough.fewest_nodes)) {
+    return std::nullopt;
   }
-  // With bonds of 2 every good plan merges the sites, and rough times differ only by luck.
-  if (std::ranges::all_of(form.network.sizes, [](auto size) { return size <= 4; })) return true;
-  const Seconds leaf_time = leaves.products * kLeafProductTime + leaves.elements * kLeafElementTime;
-  // A complex norm has other real forms, which take about half as long as it would.
-  const double runs_as_given = is_real(given.element) ? 2 : 1;
-  return merged.time * kWorkOfProvedRun + leaf_time < estimate(given).time * runs_as_given;
+  return rough.time + elements * kLeafElementTime;
+}
+
+// With bonds of 2 every good plan merges the sites.
+std::optional<TrueNorm> fastest_form(const Network& given, const norms::RealForm& merged,
+                                     const Submission& submission, const Planning& planning) {
+  std::optional<TrueNorm> best;
+  Seconds least = Seconds::max();
+  for (const Layers layers : {Layers::kMerged, Layers::kApart}) {
+    std::optional<TrueNorm> norm = proof::true_norm_of(given, merged, layers);
+    if (!norm || (layers == Layers::kApart && !has_large_bonds(norm->graph))) continue;
+    const std::optional<Seconds> time = rough_time(given, *norm, submission, planning);
+    if (!time || *time >= least) continue;
+    best = std::move(norm);
+    least = *time;
+  }
+  return best;
 }
 
 // One audited run, and those of a measured job in reserve.
@@ -63,71 +103,120 @@ Checks checks_for_one_run(const Plan& plan, AccuracyGoal goal) {
   return checks;
 }
 
-std::optional<proof::NormBound> prove(const Plan& plan, const proof::Sweep& sweep,
-                                      const LeafFile& leaf_file, Bytes memory,
-                                      const Planning& planning) {
-  LeafReader leaves(leaf_file);
-  const proof::PositiveSites sites(plan.network, [&](norms::TensorId site) {
-    const std::vector<Complex> values = norms::read_leaf(leaves, site);
-    std::vector<double> entries(values.size());
-    std::ranges::transform(values, entries.begin(), [](Complex value) { return value.real(); });
-    return entries;
-  });
-  Workers workers(planning.proof_threads);
-  proof::Means means{workers, memory,
-                     std::min(kShareOfProof * plan.prediction.flops, kMostFlopsOfProof),
-                     planning.stop};
-  return proof::prove_norm(sites, sweep, plan.checks.goal.tolerance / kMarginOfProof, means);
+double flops_for_proof(const Plan& plan) {
+  const Seconds time = std::clamp(plan.prediction.time, kLeastTimeOfProof, kMostTimeOfProof);
+  return std::min(is_eager() ? INFINITY : kShareOfProof * plan.prediction.flops,
+                  kRateOfProof * time.count());
+}
+
+std::vector<double> read_real_leaf(LeafReader& leaves, std::size_t leaf) {
+  const std::vector<Complex> values = norms::read_leaf(leaves, leaf);
+  std::vector<double> entries(values.size());
+  std::ranges::transform(values, entries.begin(), [](Complex value) { return value.real(); });
+  return entries;
 }
 
 }  // namespace
 
-bool proves_norms() {
-  const char* const value = std::getenv("HARROW_PROVE_NORMS");
-  return value != nullptr && std::string_view(value) == "1";
-}
+ProvableNorm::ProvableNorm(TrueNorm norm, const Path& folder, const Submission& submission,
+                           const Planning& planning)
+    : norm_(std::move(norm)),
+      submission_(submission),
+      planning_(planning),
+      scratch_(std::make_unique<TemporaryFolder>(folder)),
+      leaves_(LeafFile::fresh(scratch_->path() / "gauged")) {}
 
-std::optional<Plan> plan_proved_norm(const Network& network, LeafFile& leaf_file,
-                                     const Submission& submission, const Planning& planning) try {
-  if (planning.proof_threads == 0 || !network.output.empty() || !leaves_the_choice_open(submission))
-    return std::nullopt;
-  // The other half is for the form and its plan.
-  const Bytes memory = planning.memory.value_or(std::numeric_limits<Bytes>::max()) / 2;
-  LeafReader leaves(leaf_file);
-  const auto form = norms::merged_form(network, leaves, norms::Purpose::kValue, memory);
-  if (!form || !proof::is_true_norm(network, *form) || !fits(form->network, memory) ||
-      !seems_to_pay(network, *form, submission, planning)) {
+std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const LeafFile& leaf_file,
+                                               const Submission& submission,
+                                               const Planning& planning) try {
+  if (planning.proof_threads == 0 || !leaves_the_choice_open(submission) ||
+      (network.inputs.size() < kLeastTensorsToProve && !is_eager()) ||
+      !find_problem_axes(network).empty()) {
     return std::nullopt;
   }
-  // Sectors gain more than a proof does.
-  const PlanRequest symmetric = with_symmetry(submission.plan, network, leaf_file);
-  if (symmetric.found_symmetry && !symmetric.found_symmetry->charges.group.orders.empty() &&
-      std::ranges::max(symmetric.found_symmetry->charges.group.orders) > 2) {
-    return std::nullopt;
+  std::optional<TrueNorm> norm;
+  {
+    LeafReader leaves(leaf_file);
+    const auto merged =
+        norms::merged_form(network, leaves, norms::Purpose::kValue, memory_of_proof(planning));
+    if (merged) norm = fastest_form(network, *merged, submission, planning);
   }
-
-  PlanRequest request = submission.plan;
-  request.symmetry = false;
-  Plan plan = find_plan(form->network, request, planning);
-  if (!is_real(network.element)) plan.complex_result = ComplexResult::kRealPart;
-  const auto checks_for = [&](const Plan& one) {
-    return checks_for_one_run(one, submission.accuracy);
-  };
-  plan = finish_plan(std::move(plan), checks_for, submission, planning);
-  const std::optional<proof::Sweep> sweep = proof::sweep_of(plan.network, plan.program);
-  if (!sweep || !plan.checks.audited) return std::nullopt;
-
-  const TemporaryFolder scratch(leaf_file.path.parent_path());
-  const LeafFile real_file = LeafFile::fresh(scratch.path() / "real");
-  if (!norms::write_leaves(network, leaf_file, *form, real_file, memory, planning.stop))
+  if (!norm) return std::nullopt;
+  // The sectors of any factor but Z2 gain more than a proof does.
+  const std::optional<Symmetry> symmetry =
+      is_eager() ? std::nullopt : with_symmetry(submission.plan, network, leaf_file).found_symmetry;
+  const auto is_large = [](auto order) { return order > 2; };
+  if (symmetry && std::ranges::any_of(symmetry->charges.group.orders, is_large))
     return std::nullopt;
-  const std::optional<proof::NormBound> bound = prove(plan, *sweep, real_file, memory, planning);
-  if (!bound) return std::nullopt;
-  plan.log2_proved_error = bound->log2_error;
-  leaf_file.replace_with(real_file);
-  return plan;
+
+  ProvableNorm found(std::move(*norm), leaf_file.path.parent_path(), submission, planning);
+  found.has_rival_ = !is_eager() && (symmetry || has_large_bonds(found.norm_.graph));
+  if (!is_real(network.element)) {
+    found.complex_result_ = found.norm_.source.has_imaginary_part ? ComplexResult::kBothParts
+                                                                  : ComplexResult::kRealPart;
+  }
+  if (!found.write_leaves(network, leaf_file)) return std::nullopt;
+  return found;
 } catch (const Refused&) {
   return std::nullopt;
+}
+
+bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file) {
+  const TemporaryFolder folder(scratch_->path());
+  const LeafFile source_file = LeafFile::fresh(folder.path() / "source");
+  if (!norms::write_leaves(given, given_file, std::exchange(norm_.source, {}), source_file,
+                           memory_of_proof(planning_), planning_.stop)) {
+    return false;
+  }
+  LeafReader source(source_file);
+  const proof::PositiveSites sites(norm_, [&](norms::TensorId leaf) {
+    return read_real_leaf(source, leaf / norm_.leaves_per_site());
+  });
+  LeafWriter writer(leaves_);
+  const bool is_written = proof::write_gauged_leaves(sites, [&](const std::vector<double>& leaf) {
+    writer.append(std::vector<Complex>(leaf.begin(), leaf.end()));
+    writer.end_tensor();
+  });
+  writer.finish();
+  return is_written;
+}
+
+std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file,
+                                              const std::optional<Prediction>& rival) const try {
+  PlanRequest request = submission_.plan;
+  request.symmetry = false;
+  Plan plan = find_plan(norm_.network, request, planning_);
+  plan.complex_result = complex_result_;
+  const auto checks_for = [&](const Plan& one) {
+    return checks_for_one_run(one, submission_.accuracy);
+  };
+  plan = finish_plan(std::move(plan), checks_for, submission_, planning_);
+  if (!plan.checks.audited || (rival && plan.prediction.work * kWorkOfProvedRun > rival->work))
+    return std::nullopt;
+  plan.norm_proof = prove(plan);
+  if (!plan.norm_proof) return std::nullopt;
+  leaf_file.replace_with(leaves_);
+  // This form may lose digits that the usual one keeps, so only that one may raise an alarm.
+  return PreparedJob{std::move(plan), PlanConstraints{.unproved = true}};
+} catch (const Refused&) {
+  return std::nullopt;
+}
+
+std::optional<NormProof> ProvableNorm::prove(const Plan& plan) const {
+  const std::optional<proof::Sweep> sweep = proof::sweep_of(norm_, plan.program);
+  if (!sweep) return std::nullopt;
+  LeafReader leaves(leaves_);
+  const proof::PositiveSites sites(
+      norm_, [&](norms::TensorId leaf) { return read_real_leaf(leaves, leaf); });
+  Workers workers(planning_.proof_threads);
+  proof::Means means{workers, memory_of_proof(planning_), flops_for_proof(plan), planning_.stop};
+  planning_.allow(Seconds(means.flops / kSlowestRateOfProof));
+  const AccuracyGoal& goal = plan.checks.goal;
+  const auto allowance = [&](double log2_largest) {
+    return std::max(std::log2(goal.tolerance / kMarginOfProof) + log2_largest,
+                    std::log2(goal.atol / kMarginOfProof) + static_cast<double>(goal.atol_exp2));
+  };
+  return proof::prove_norm(sites, *sweep, allowance, means);
 }
 
 }  // namespace harrow

@@ -2,21 +2,39 @@
 #pragma once
 
 #include "prepare/planning.h"
+#include "proof/true_norm.h"
 
 namespace harrow {
 
-// Whether HARROW_PROVE_NORMS is 1 in this process's environment.
-//
-// A proof spares a norm with bonds of 2 its second run, and 30 to 50% of its time
-// (journal/decisions/proof-for-norms.md). It is off because the theorem has not been checked
-// independently, nor the code attacked with 5,000 trials, and because the audits' threshold does
-// not yet follow from the bound. Turn it on for that work and for timings, and make it the default
-// once those three are done.
-bool proves_norms();
+class ProvableNorm {
+ public:
+  // None unless it is a true norm whose proof may pay. The submission and the planning must outlive
+  // it, but it needs the given leaves no more.
+  static std::optional<ProvableNorm> find(const Network& network, const LeafFile& leaf_file,
+                                          const Submission& submission, const Planning& planning);
 
-// Replaces `leaf_file` with the leaves of the merged real form. If it gives no plan, it has changed
-// nothing, and the job is planned as if there were no proofs.
-std::optional<Plan> plan_proved_norm(const Network& network, LeafFile& leaf_file,
-                                     const Submission& submission, const Planning& planning);
+  // Whether two runs of another form, such as the mirror, may be cheaper than one of this.
+  bool has_rival() const { return has_rival_; }
+
+  // Replaces `leaf_file`. It gives no job, and changes nothing, if the proof fails or if the job
+  // would be no faster than one with the `rival` prediction.
+  std::optional<PreparedJob> plan(LeafFile& leaf_file,
+                                  const std::optional<Prediction>& rival = {}) const;
+
+ private:
+  ProvableNorm(proof::TrueNorm norm, const Path& folder, const Submission& submission,
+               const Planning& planning);
+
+  bool write_leaves(const Network& given, const LeafFile& given_file);
+  std::optional<NormProof> prove(const Plan& plan) const;
+
+  proof::TrueNorm norm_;
+  const Submission& submission_;
+  const Planning& planning_;
+  std::unique_ptr<TemporaryFolder> scratch_;
+  LeafFile leaves_;  // In there.
+  ComplexResult complex_result_ = ComplexResult::kNone;
+  bool has_rival_ = false;
+};
 
 }  // namespace harrow

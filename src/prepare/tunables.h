@@ -59,11 +59,15 @@ inline constexpr Bytes kPlanningBytesPerFurtherMode = 96;
 inline constexpr std::size_t kMaxNameLength = 200;
 inline constexpr std::size_t kMaxUserNameLength = 64;
 
-// The proof for norms: see journal/decisions/proof-for-norms.md. A smaller job is done sooner than
-// its proof. All attempts together may take this share of a run's flops, and no more than a few
-// minutes of one core, since the job is not accepted until they end.
-inline constexpr double kLeastFlopsToProve = 1e9, kShareOfProof = 0.2, kMostFlopsOfProof = 2e12;
-inline constexpr Seconds kMostTimeOfProof{2000};  // For those flops, on a very slow core.
+// The proof for norms: see journal/decisions/proof-for-norms.md. A run of fewer flops, for each
+// site and each of its entries, is done sooner than its proof. So is one of fewer tensors.
+inline constexpr double kLeastFlopsPerSite = 2e7, kLeastFlopsPerEntryOfSite = 5e4;
+inline constexpr std::size_t kLeastTensorsToProve = 100;
+// All attempts together may take this share of a run's flops. The job is not accepted until they
+// end, so at this rate they also take no longer than a run on the cluster, within these limits.
+inline constexpr double kShareOfProof = 0.04, kRateOfProof = 1e10;
+inline constexpr Seconds kLeastTimeOfProof{2}, kMostTimeOfProof{200};
+inline constexpr double kSlowestRateOfProof = 1e8;  // In flops a second, on a very busy core.
 inline constexpr double kWorkOfProvedRun = 1.2;  // With its audits and its proof, over a plain one.
 inline constexpr double kMarginOfProof = 1.25;   // For the error of the value's estimate.
 

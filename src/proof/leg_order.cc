@@ -17,7 +17,7 @@ std::map<IndexId, int> distances_from(const PositiveSites& sites, const std::vec
   for (int distance = 0; distance <= kFarthestNeighbour; ++distance) {
     std::vector<TensorId> next;
     for (const TensorId site : ring) {
-      for (const IndexId leg : sites.network().inputs[site]) {
+      for (const IndexId leg : sites.graph().inputs[site]) {
         const TensorId other = sites.beyond(site, leg);
         if (distances.emplace(leg, distance).second && !absorbed[other]) next.push_back(other);
       }

@@ -26,28 +26,27 @@ Majorant::Majorant(const PositiveSites& sites, Kind kind, std::size_t bond, Mean
       kind_(kind),
       bond_(bond),
       means_(means),
-      absorbed_(sites.network().inputs.size()),
+      absorbed_(sites.graph().inputs.size()),
       centre_(1, 1) {
   centre_.entries[0] = 1;
 }
 
-double Majorant::absorb(TensorId site) {
+void Majorant::absorb(TensorId site, std::optional<std::size_t> state) {
   heed_confinement();
   if (means_.stop.stop_requested()) throw GivenUp();
   Indices incoming, outgoing;
-  for (const IndexId leg : sites_.network().inputs[site])
+  for (const IndexId leg : sites_.graph().inputs[site])
     (absorbed_[sites_.beyond(site, leg)] ? incoming : outgoing).push_back(leg);
   absorbed_[site] = true;
   gather(incoming);
   outgoing = arrange(site, std::move(outgoing), incoming.empty());
-  const SiteMap map = sites_.map(site, legs_, outgoing);
+  const SiteMap map = sites_.map(site, legs_, outgoing, state);
   count_open_kets(site, outgoing);
   apply(map, std::move(outgoing));
-  return std::log2(map.stretch) + static_cast<double>(map.exp2);
 }
 
 void Majorant::allow_for(double log2_norm) {
-  cover(std::exp2(log2_norm - static_cast<double>(exp2_)));
+  cover(std::exp2(log2_norm - static_cast<double>(exp2_)) + kFloor);
 }
 
 double Majorant::log2_norm() const {
@@ -237,7 +236,7 @@ void Majorant::cover(double error) {
 }
 
 void Majorant::count_open_kets(TensorId site, const Indices& outgoing) {
-  for (const IndexId leg : sites_.network().inputs[site]) {
+  for (const IndexId leg : sites_.graph().inputs[site]) {
     if (!has(outgoing, leg)) open_kets_ /= static_cast<double>(sites_.ket_size(leg));
   }
   for (const IndexId leg : outgoing) open_kets_ *= static_cast<double>(sites_.ket_size(leg));

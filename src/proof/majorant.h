@@ -42,8 +42,8 @@ class Majorant {
   // It begins as the number 1. Its bonds have up to `bond` + 1 values.
   Majorant(const PositiveSites& sites, Kind kind, std::size_t bond, Means& means);
 
-  // Returns the log2 of the site's `stretch`, in the direction in which it was absorbed.
-  double absorb(TensorId site);
+  // The `state` is as in PositiveSites::map().
+  void absorb(TensorId site, std::optional<std::size_t> state = {});
   // From now on Y is above X plus any Hermitian matrix with a norm of up to 2^log2_norm.
   void allow_for(double log2_norm);
   double log2_norm() const;
@@ -71,7 +71,7 @@ class Majorant {
 
   Matrix times(const Matrix& left, const Matrix& right);
   void cover(double error);
-  std::size_t size_of(IndexId leg) const { return sites_.network().sizes[leg]; }
+  std::size_t size_of(IndexId leg) const { return sites_.graph().sizes[leg]; }
 
   const PositiveSites& sites_;
   const Kind kind_;

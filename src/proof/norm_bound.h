@@ -7,24 +7,22 @@
 
 #include <optional>
 
+#include "plan/norm_proof.h"
 #include "proof/majorant.h"
 #include "proof/sweep.h"
 
 namespace harrow::proof {
 
-struct NormBound {
-  double log2_error = 0;  // Proved, and not relative.
-  double log2_value = 0;  // Only an estimate.
-  std::size_t bond = 0;   // Of the chains that proved it.
-};
+// With chains of one bond. None if the means do not suffice, or the bound is not within the limit.
+std::optional<NormProof> prove_with_bond(const PositiveSites& sites, const Sweep& sweep,
+                                         std::size_t bond, double log2_allowed, Means& means);
 
-// With chains of one bond, however poor the bound. None if the means do not suffice.
-std::optional<double> log2_error_bound(const PositiveSites& sites, const Sweep& sweep,
-                                       std::size_t bond, Means& means);
+// From the log2 of the result's largest entry, the log2 of the error that it may have.
+using Allowance = std::function<double(double)>;
 
-// Tries ever larger bonds, until the bound is within `tolerance` of the estimated value. None if
-// the means run out, or if not even exact norms would seem to be enough.
-std::optional<NormBound> prove_norm(const PositiveSites& sites, const Sweep& sweep,
-                                    double tolerance, Means& means);
+// Tries ever larger bonds, until the bound is within the allowance for the estimated result. None
+// if the means run out, or if not even exact norms would seem to be enough.
+std::optional<NormProof> prove_norm(const PositiveSites& sites, const Sweep& sweep,
+                                    const Allowance& allowance, Means& means);
 
 }  // namespace harrow::proof

@@ -1,15 +1,14 @@
 #include "proof/norm_bound.h"
 
-#include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "network/testing/mirrored.h"
+#include "base/error.h"
 #include "plan/plan.h"
+#include "proof/gauge.h"
+#include "proof/testing/lattices.h"
 
 namespace harrow::proof {
 namespace {
-
-using norms::Example;
 
 template <class Number>
 struct Dense {
@@ -38,91 +37,72 @@ Dense<Number> contract(const Network& network, const Dense<Number>& a, const Den
   return result;
 }
 
-enum class Kind { kGaussian, kDecaying, kBadGauge, kDifference };
-
-struct Shape {
-  int width = 3, length = 4, bond = 2;
-  bool is_cylinder = false;
-};
-
-// Each ket is followed by its bra.
-Example lattice(Shape shape, Kind kind, unsigned seed) {
-  Example example;
-  std::mt19937 random(seed);
-  std::normal_distribution<double> normal;
-  for (int site = 0; site < shape.width * shape.length; ++site) {
-    const int row = site / shape.width, column = site % shape.width;
-    norms::Names names;
-    std::vector<double> ends;  // 1 at a bond's first end, and -1 at its second.
-    const auto add = [&](bool exists, char direction, int r, int c, double end) {
-      if (!exists) return;
-      names.push_back(fmt::format("{}{},{}", direction, r, (c + shape.width) % shape.width));
-      example.set_size(names.back(), shape.bond);
-      ends.push_back(end);
-    };
-    add(row > 0, 'v', row - 1, column, -1);
-    add(column > 0 || shape.is_cylinder, 'h', row, column - 1, -1);
-    add(row + 1 < shape.length, 'v', row, column, 1);
-    add(column + 1 < shape.width || shape.is_cylinder, 'h', row, column, 1);
-
-    norms::Values ket;
-    const Complex shared[] = {{normal(random), normal(random)}, normal(random)};
-    norms::Odometer place(std::vector<std::int64_t>(names.size(), shape.bond));
-    do {
-      double weight = 1;
-      for (std::size_t axis = 0; axis < names.size(); ++axis) {
-        if (kind == Kind::kDecaying) weight *= std::pow(0.3, place[axis]);
-        if (kind == Kind::kBadGauge) weight *= std::pow(1e3, ends[axis] * double(place[axis]));
-      }
-      for (const Complex& common : shared) {
-        Complex value = Complex(normal(random), seed % 2 * normal(random)) * weight;
-        if (kind == Kind::kDifference) {  // Of two product states that are nearly the same.
-          const bool is_even = std::ranges::count(place.values(), place[0]) == ssize(names);
-          const double sign = site == 0 && place[0] == 1 ? -1 : 1;
-          value = is_even && place[0] < 2 ? sign * (common + 1e-5 * value) : 0;
-        }
-        ket.push_back(value);
-      }
-    } while (place.advance());
-    names.push_back(fmt::format("p{}", site));
-    example.add_with_bra(names, ket);
-  }
-  return example;
-}
-
-std::optional<norms::RealForm> form_of(const Example& example) {
-  const TemporaryFolder folder(std::filesystem::temp_directory_path());
-  const Path file = folder.path() / "given";
-  LeafWriter writer(file);
-  for (const norms::Values& values : example.values()) writer.append(values), writer.end_tensor();
-  writer.finish();
-  LeafReader leaves(file);
-  return norms::merged_form(example.network(), leaves, norms::Purpose::kValue, 64 * MiB);
+std::optional<TrueNorm> true_norm(const Example& example, Layers layers = Layers::kMerged) {
+  const TemporaryFolder folder;
+  write_leaves(example, folder.path() / "given");
+  LeafReader leaves(folder.path() / "given");
+  const Network network = network_of(example);
+  return true_norm_of(network,
+                      norms::merged_form(network, leaves, norms::Purpose::kValue, 64 * MiB).value(),
+                      layers);
 }
 
 bool is_true(const Example& example) {
-  return is_true_norm(example.network(), form_of(example).value());
+  return true_norm(example).has_value();
 }
 
-// A norm in its real form, swept site by site.
+// A norm in the proof's gauge, swept site by site.
 struct Norm {
-  explicit Norm(const Example& given)
-      : real(given.real_form().value()),
-        sites(real.network(), [this](TensorId site) { return leaf(site); }) {
-    for (TensorId site = 0; site < real.values().size(); ++site)
-      sweep.push_back({{site}, 6.0 + std::pow(real.network().sizes[0], 3)});
+  explicit Norm(const Example& given, Layers layers = Layers::kMerged)
+      : norm(true_norm(given, layers).value()),
+        sites(norm, [this](TensorId leaf) { return leaves[leaf]; }) {
+    const TemporaryFolder folder;
+    const Path given_file = folder.path() / "given", source_file = folder.path() / "source";
+    write_leaves(given, given_file);
+    HARROW_CHECK(norms::write_leaves(given.network(), given_file, norm.source, source_file, GiB));
+    LeafReader source(source_file);
+    const std::size_t each = norm.leaves_per_site();
+    const auto read = [&](TensorId leaf) {
+      std::vector<double> entries;
+      for (const Complex value : norms::read_leaf(source, leaf / each))
+        entries.push_back(value.real());
+      return entries;
+    };
+    HARROW_CHECK(write_gauged_leaves({norm, read}, [&](auto& leaf) { leaves.push_back(leaf); }));
+    for (TensorId leaf = 0; leaf < leaves.size(); ++leaf) sweep.leaves.push_back(leaf);
+    for (TensorId site = 0; site < norm.sites; ++site) {
+      sweep.stages.push_back(
+          {site * each, (site + 1) * each, {site}, 14 + std::pow(norm.graph.sizes[0], 3)});
+    }
   }
 
-  std::vector<double> leaf(TensorId site) const {
-    std::vector<double> entries;
-    for (const Complex value : real.values()[site]) entries.push_back(value.real());
-    return entries;
+  double in_doubles() const {
+    Dense<double> running;
+    for (std::size_t leaf = 0; leaf < leaves.size(); ++leaf)
+      running = contract(norm.network, running, {norm.network.inputs[leaf], leaves[leaf]});
+    return running.entries[0];
   }
 
-  Example real;
+  std::optional<double> log2_bound(std::size_t bond, Means& means) const {
+    const auto proof = prove_with_bond(sites, sweep, bond, INFINITY, means);
+    return proof ? std::optional(proof->log2_error) : std::nullopt;
+  }
+
+  bool is_proved(Means& means) const {
+    const auto allowance = [](double log2_value) { return log2_value + std::log2(1e-10); };
+    return prove_norm(sites, sweep, allowance, means).has_value();
+  }
+
+  TrueNorm norm;
+  std::vector<std::vector<double>> leaves;
   PositiveSites sites;
   Sweep sweep;
 };
+
+// Only a real state's can be apart.
+Layers layers_for(unsigned seed) {
+  return seed % 4 == 2 ? Layers::kApart : Layers::kMerged;
+}
 
 long double in_long_double(const Example& example) {
   Dense<std::complex<long double>> running;
@@ -146,8 +126,8 @@ TEST_F(Proof, AMajorantHasTheLargerNormInAnyOrderAndHoweverSmallItsBond) {
   int estimates_below = 0;
   for (unsigned seed = 0; seed < 48; ++seed) {
     const Shape shape = seed % 3 == 0 ? Shape{2, 3, 3} : Shape{3, 3, 2, seed % 3 == 1};
-    const Norm norm(lattice(shape, kKinds[seed / 3 % 4], seed));
-    const Network& network = norm.real.network();
+    const Norm norm(lattice(shape, kKinds[seed / 3 % 4], seed), layers_for(seed));
+    const Network& network = norm.norm.graph;
     std::vector<TensorId> order(network.inputs.size());
     std::iota(order.begin(), order.end(), 0);
     std::swap(order[seed % order.size()], order[(seed + 2) % order.size()]);
@@ -174,9 +154,9 @@ TEST_F(Proof, AMajorantHasTheLargerNormInAnyOrderAndHoweverSmallItsBond) {
 TEST_F(Proof, AChainThatCutsNothingOffGivesTheNorm) {
   for (unsigned seed = 0; seed < 6; ++seed) {
     const Example given = lattice({2, 3, 2 + int(seed) / 3}, kKinds[seed % 3], seed);
-    const Norm norm(given);
+    const Norm norm(given, layers_for(seed));
     Majorant above(norm.sites, Majorant::Kind::kAbove, 100, means_);
-    for (const Stage& stage : norm.sweep) above.absorb(stage.sites[0]);
+    for (const Stage& stage : norm.sweep.stages) above.absorb(stage.sites[0]);
     EXPECT_NEAR(above.log2_norm(), std::log2(in_long_double(given)), 1e-3) << seed;
   }
 }
@@ -184,41 +164,39 @@ TEST_F(Proof, AChainThatCutsNothingOffGivesTheNorm) {
 TEST_F(Proof, TheBoundIsNeverBelowTheErrorOfASweepInDoubles) {
   int inexact = 0;
   for (unsigned seed = 0; seed < 40; ++seed) {
-    const Example given = lattice({3, 4, 2, seed % 5 == 0}, kKinds[seed / 2 % 4], seed);
-    const Norm norm(given);
+    const Example given = lattice({3, 4, 2, seed % 5 == 0}, kKinds[seed / 4 % 4], seed);
+    const Norm norm(given, layers_for(seed));
     const long double exact = in_long_double(given);
-    const long double error = std::abs(norm.real.contracted()[0].real() - exact);
+    const long double error = std::abs(norm.in_doubles() - exact);
     inexact += error > 1e-10 * exact;
-    EXPECT_GE(log2_error_bound(norm.sites, norm.sweep, 2 + seed, means_).value(), std::log2(error));
+    EXPECT_GE(norm.log2_bound(2 + seed, means_).value(), std::log2(error));
   }
   EXPECT_GT(inexact, 5);
 }
 
 TEST_F(Proof, AStateWithDecayingWeightsIsProvedAndOneThatCancelsIsNot) {
   const Norm good(lattice({8, 12}, Kind::kDecaying, 1));
-  EXPECT_TRUE(prove_norm(good.sites, good.sweep, 1e-10, means_));
+  EXPECT_TRUE(good.is_proved(means_));
   const Norm bad(lattice({3, 4}, Kind::kDifference, 1));
-  EXPECT_FALSE(prove_norm(bad.sites, bad.sweep, 1e-10, means_));
+  EXPECT_FALSE(bad.is_proved(means_));
 }
 
 TEST_F(Proof, ADiagonalGaugeCostsNothing) {
   const Norm plain(lattice({}, Kind::kGaussian, 3)), gauged(lattice({}, Kind::kBadGauge, 3));
-  EXPECT_NEAR(log2_error_bound(plain.sites, plain.sweep, 32, means_).value(),
-              log2_error_bound(gauged.sites, gauged.sweep, 32, means_).value(), 0.1);
+  EXPECT_NEAR(plain.log2_bound(32, means_).value(), gauged.log2_bound(32, means_).value(), 0.1);
 }
 
 TEST_F(Proof, GivesUpWithoutTheMemoryOrTheFlops) {
   const Norm norm(lattice({}, Kind::kGaussian, 0));
   for (Means little : {Means{workers_, 4 * KiB, INFINITY}, Means{workers_, 64 * MiB, 1e4}})
-    EXPECT_FALSE(log2_error_bound(norm.sites, norm.sweep, 16, little));
+    EXPECT_FALSE(norm.log2_bound(16, little));
 }
 
 TEST_F(Proof, ThreadsChangeNoBit) {
   const Norm norm(lattice({6, 3}, Kind::kGaussian, 0));
   Workers three(3);
   Means shared{three, 64 * MiB, INFINITY};
-  EXPECT_EQ(log2_error_bound(norm.sites, norm.sweep, 64, shared).value(),
-            log2_error_bound(norm.sites, norm.sweep, 64, means_).value());
+  EXPECT_EQ(norm.log2_bound(64, shared).value(), norm.log2_bound(64, means_).value());
 }
 
 Example ring(const norms::Names& first) {
@@ -234,14 +212,14 @@ TEST(TrueNorm, IsRecognisedInAnyOrder) {
   for (int shuffling = 0; shuffling < 10; ++shuffling) EXPECT_TRUE(is_true(example.shuffle()));
 }
 
-TEST(TrueNorm, HasNoOperatorNoOpenIndexAndNoTwist) {
+TEST(TrueNorm, MayHaveOpenSitesButNoOperatorAndNoTwist) {
   Example with_operator = ring({"a", "b", "s"});
   with_operator.add({"s", "s'"}, norms::kPauliY);
   EXPECT_FALSE(is_true(with_operator));
 
   Example open = ring({"a", "b", "s"});
   open.open({"s", "s'"});
-  EXPECT_FALSE(is_true(open));
+  EXPECT_TRUE(is_true(open));
 
   // The ket's ring goes on into the bra's.
   Example twisted;
@@ -263,19 +241,22 @@ TEST(TrueNorm, HasNoOperatorNoOpenIndexAndNoTwist) {
 }
 
 TEST(Sweep, HasEverySiteOnceAndChargesEveryTermOfItsSums) {
-  Network network = form_of(lattice({5, 8}, Kind::kGaussian, 0)).value().network;
-  const Program program = make_plan(network, {}, {}).program;
-  std::vector<TensorId> sites;
-  double roundings = 0;
-  for (const Stage& stage : sweep_of(network, program).value_or(Sweep())) {
-    sites.insert(sites.end(), stage.sites.begin(), stage.sites.end());
-    roundings += stage.roundings;
+  for (const Layers layers : {Layers::kMerged, Layers::kApart}) {
+    const TrueNorm norm = true_norm(lattice({5, 8}, Kind::kGaussian, 0), layers).value();
+    const Sweep sweep = sweep_of(norm, make_plan(norm.network, {}, {}).program).value();
+    std::vector<TensorId> sites;
+    double roundings = 0;
+    for (const Stage& stage : sweep.stages) {
+      sites.insert(sites.end(), stage.sites.begin(), stage.sites.end());
+      roundings += stage.roundings;
+      EXPECT_EQ(stage.end, sites.size() * norm.leaves_per_site());
+    }
+    EXPECT_EQ(norms::distinct(sites).size(), 40);
+    EXPECT_EQ(sites.size(), 40);
+    // A step that sums n indices of size d has d^n terms, which is at least dn.
+    EXPECT_GE(roundings, 6 * 40 + 4.0 * static_cast<double>(norm.graph.sizes.size()));
+    EXPECT_FALSE(sweep_of(norm, make_plan(norm.network, {}, {.min_slices = 2}).program));
   }
-  EXPECT_EQ(norms::distinct(sites).size(), 40);
-  EXPECT_EQ(sites.size(), 40);
-  // A step that sums n bonds has 4^n terms, which is at least 4n.
-  EXPECT_GE(roundings, 5 * 40 + 4.0 * static_cast<double>(network.sizes.size()));
-  EXPECT_FALSE(sweep_of(network, make_plan(network, {}, {.min_slices = 2}).program));
 }
 
 }  // namespace

@@ -8,16 +8,26 @@
 namespace harrow::proof {
 namespace {
 
-// A leaf is within three roundoffs of the exact site, and a Load counts as two more.
-constexpr double kRoundingsOfLeaf = 5;
+// A leaf is within five roundoffs of the exact one. The sixth is for a compensated sum's terms of
+// second order.
+constexpr double kRoundingsOfLeaf = 6;
 // The result joins its range's sum and then the job's, and each of those rounds at random.
 constexpr double kRoundingsOfResult = 4;
 
 struct Subtree {
-  Sweep stages;
-  std::size_t sites = 0;
+  std::vector<TensorId> leaves;
+  double roundings = 0;  // Of all its leaves and steps.
   Modes modes;
-  Modes unsummed;  // Both their ends have been taken in. The last stage goes on until none is left.
+  Modes unsummed;  // Both their ends have been taken in.
+};
+
+// A subtree's leaves follow each other in every larger one.
+struct Node {
+  ValueId value = 0;
+  TensorId first_leaf = 0;
+  std::size_t leaves = 0;
+  double roundings = 0;
+  double unsummed = 1;
 };
 
 // Follows a program's values. The counts are those of execute/accuracy/bound.cc.
@@ -27,18 +37,20 @@ class Follower {
 
   // Each returns whether the operation keeps the premise.
   bool operator()(const Load& load) {
-    live_[load.result] = {{{{load.leaf}, kRoundingsOfLeaf}}, 1, modes_of(load.result)};
+    live_[load.result] = {{load.leaf}, kRoundingsOfLeaf, modes_of(load.result)};
     return true;
   }
 
   bool operator()(const Phase& phase) {
     std::optional<Subtree> running = take(phase.input);
     if (!running || !sum(*running, phase.summed_first)) return false;
-    if (!phase.summed_first.empty()) running->stages.back().roundings += terms(phase.summed_first);
+    if (!phase.summed_first.empty()) running->roundings += terms(phase.summed_first);
+    note(phase.result, *running);
     for (const Absorb& step : phase.steps) {
       if (!join(*running, take(step.operand), terms(step.summed) + 1) ||
           !sum(*running, step.summed))
         return false;
+      note(phase.result, *running);
     }
     live_[phase.result] = std::move(*running);
     return true;
@@ -52,16 +64,19 @@ class Follower {
         !sum(*running, without(running->modes, modes_of(multiply.result)))) {
       return false;
     }
+    note(multiply.result, *running);
     live_[multiply.result] = std::move(*running);
     return true;
   }
 
-  bool operator()(const auto& /*for_environments*/) { return false; }
+  bool operator()(const auto& /*for_environments_or_parts*/) { return false; }
 
   std::optional<Subtree> take(ValueId value) {
     auto found = live_.extract(value);
     return found ? std::optional(std::move(found.mapped())) : std::nullopt;
   }
+
+  const std::vector<Node>& nodes() const { return nodes_; }
 
  private:
   static double terms(const Modes& summed) { return static_cast<double>(volume(summed)); }
@@ -70,17 +85,16 @@ class Follower {
     return followed_by(program_.values[id].block_modes, program_.values[id].modes);
   }
 
+  void note(ValueId value, const Subtree& tensor) {
+    nodes_.push_back({value, tensor.leaves.front(), tensor.leaves.size(), tensor.roundings,
+                      terms(tensor.unsummed)});
+  }
+
   static bool join(Subtree& running, std::optional<Subtree> operand, double roundings) {
     if (!operand) return false;
-    if (operand->sites > running.sites) std::swap(running, *operand);
-    if (running.unsummed.empty()) running.stages.emplace_back();
-    Stage& stage = running.stages.back();
-    stage.roundings += roundings;
-    for (const Stage& own : operand->stages) {
-      stage.sites.insert(stage.sites.end(), own.sites.begin(), own.sites.end());
-      stage.roundings += own.roundings;
-    }
-    running.sites += operand->sites;
+    if (operand->leaves.size() > running.leaves.size()) std::swap(running, *operand);
+    running.leaves.insert(running.leaves.end(), operand->leaves.begin(), operand->leaves.end());
+    running.roundings += operand->roundings + roundings;
     running.unsummed = followed_by(followed_by(running.unsummed, operand->unsummed),
                                    shared_with(operand->modes, running.modes));
     running.modes = followed_by(running.modes, without(operand->modes, running.modes));
@@ -96,26 +110,45 @@ class Follower {
 
   const Program& program_;
   std::map<ValueId, Subtree> live_;
+  std::vector<Node> nodes_;
 };
 
+// By a number of places: whether their leaves are both layers of some sites, and nothing else.
+std::vector<bool> whole_prefixes(const TrueNorm& norm, const std::vector<TensorId>& leaves) {
+  std::vector<bool> is_whole(leaves.size() + 1), is_begun(norm.sites);
+  std::size_t begun = 0;
+  for (std::size_t place = 0; place < leaves.size(); ++place) {
+    const TensorId site = leaves[place] / norm.leaves_per_site();
+    if (norm.is_cap(site)) break;
+    begun += is_begun[site] ? 0 : 1;
+    is_begun[site] = true;
+    is_whole[place + 1] = begun * norm.leaves_per_site() == place + 1;
+  }
+  return is_whole;
+}
+
 // Puts first, each time, the site that has the most bonds to those before it.
-void order_stages(const Network& network, Sweep& sweep) {
-  std::vector<bool> is_reached(network.sizes.size());
-  const auto reached_legs = [&](norms::TensorId site) {
-    return std::ranges::count_if(network.inputs[site],
-                                 [&](IndexId leg) { return is_reached[leg]; });
+void list_sites(const TrueNorm& norm, Sweep& sweep) {
+  const Network& graph = norm.graph;
+  std::vector<bool> is_reached(graph.sizes.size());
+  const auto reached_legs = [&](TensorId site) {
+    return std::ranges::count_if(graph.inputs[site], [&](IndexId leg) { return is_reached[leg]; });
   };
-  for (Stage& stage : sweep) {
+  for (Stage& stage : sweep.stages) {
+    for (std::size_t place = stage.begin; place < stage.end; ++place) {
+      if (sweep.leaves[place] % norm.leaves_per_site() == 0)
+        stage.sites.push_back(sweep.leaves[place] / norm.leaves_per_site());
+    }
     for (auto next = stage.sites.begin(); next != stage.sites.end(); ++next) {
       std::iter_swap(next, std::ranges::max_element(next, stage.sites.end(), {}, reached_legs));
-      for (const IndexId leg : network.inputs[*next]) is_reached[leg] = true;
+      for (const IndexId leg : graph.inputs[*next]) is_reached[leg] = true;
     }
   }
 }
 
 }  // namespace
 
-std::optional<Sweep> sweep_of(const Network& network, const Program& program) {
+std::optional<Sweep> sweep_of(const TrueNorm& norm, const Program& program) {
   if (program.element != ElementType::kFloat64 || !program.sliced.empty() ||
       !program.sector_phases.empty() || !program.environments.empty()) {
     return std::nullopt;
@@ -125,10 +158,31 @@ std::optional<Sweep> sweep_of(const Network& network, const Program& program) {
     if (!std::visit(follower, operation.action)) return std::nullopt;
   }
   std::optional<Subtree> whole = follower.take(program.result);
-  if (!whole || whole->sites != network.inputs.size() || !whole->modes.empty()) return std::nullopt;
-  whole->stages.back().roundings += kRoundingsOfResult;
-  order_stages(network, whole->stages);
-  return std::move(whole->stages);
+  const std::size_t leaves = norm.network.inputs.size();
+  if (!whole || whole->leaves.size() != leaves || !whole->unsummed.empty()) return std::nullopt;
+  std::vector<std::size_t> places(leaves, leaves);
+  for (std::size_t place = 0; place < leaves; ++place) places[whole->leaves[place]] = place;
+  if (std::ranges::count(places, leaves) > 0) return std::nullopt;
+
+  Sweep sweep{.leaves = std::move(whole->leaves)};
+  const std::vector<bool> is_whole = whole_prefixes(norm, sweep.leaves);
+  std::size_t done = 0;
+  double charged = 0;
+  const auto end_stage = [&](std::size_t end, double roundings) {
+    sweep.stages.push_back({.begin = std::exchange(done, end),
+                            .end = end,
+                            .roundings = roundings - std::exchange(charged, roundings)});
+  };
+  for (const Node& node : follower.nodes()) {
+    const std::size_t begin = places[node.first_leaf], end = begin + node.leaves;
+    if (end > leaves) return std::nullopt;
+    sweep.intermediates.push_back({node.value, begin, end, node.unsummed});
+    if (begin == 0 && end > done && end < leaves && is_whole[end] && node.unsummed == 1)
+      end_stage(end, node.roundings);
+  }
+  end_stage(leaves, whole->roundings + kRoundingsOfResult);
+  list_sites(norm, sweep);
+  return sweep;
 }
 
 }  // namespace harrow::proof

@@ -4,22 +4,35 @@
 #include <optional>
 #include <vector>
 
-#include "network/norms/mirror.h"
 #include "plan/program.h"
+#include "proof/true_norm.h"
 
 namespace harrow::proof {
 
-// One step of the running tensor, whose operand is a site or the product of several. If the step
-// leaves a sum for later, the stage goes on until that is made.
+// The steps of the running tensor from one whole cut to the next. At a whole cut it has taken in
+// both layers of some sites and nothing else, and has left no sum for later.
 struct Stage {
-  std::vector<norms::TensorId> sites;
-  double roundings = 0;  // The most that any term meets, from the exact sites to the step's result.
+  std::size_t begin = 0, end = 0;  // The places of its leaves.
+  std::vector<TensorId> sites;     // In a good order to take them in one by one.
+  double roundings = 0;  // The most that any term meets, from the exact sites to the next cut.
 };
 
-using Sweep = std::vector<Stage>;
+// A tensor that the program makes: the product of the leaves at the places [begin, end).
+struct Intermediate {
+  ValueId value = 0;  // That its operation makes.
+  std::size_t begin = 0, end = 0;
+  double unsummed = 1;  // The terms of the sums that it has left for later.
+};
+
+struct Sweep {
+  std::vector<TensorId> leaves;  // By place.
+  std::vector<Stage> stages;
+  // In the program's order. A phase has one before its first step, and one after each.
+  std::vector<Intermediate> intermediates;
+};
 
 // Premise 2 of docs/proof-for-norms.md. None unless the program is real, dense and in one slice.
-// Of a step's two tensors, the one with more sites counts as the running one.
-std::optional<Sweep> sweep_of(const Network& network, const Program& program);
+// Of a step's two tensors, the one with more leaves counts as the running one.
+std::optional<Sweep> sweep_of(const TrueNorm& norm, const Program& program);
 
 }  // namespace harrow::proof

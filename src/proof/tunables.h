@@ -21,8 +21,13 @@ inline constexpr double kErrorOfSite = 0x1p-40;
 // Of one site, of the ket on one bond, and of one cut. With a gauge between 1 / kMostGauge and
 // kMostGauge, they keep the four above true.
 inline constexpr std::size_t kMostLegs = 6, kMostKetSize = 16, kMostOpenLegs = 256;
+inline constexpr double kMostPhysicalStates = 64;  // Of a site whose layers are apart.
 inline constexpr double kMostGauge = 0x1p40, kMostOpenKets = 0x1p50;
 inline constexpr double kMostLog2 = 0x1p30;  // Beyond it a logarithm is too coarse for kSlack.
+
+// An entry counts in a checksum with the product of its modes' weights, each from 0.75 to 1.25. A
+// fault is seen if that product is at least the inverse of this margin.
+inline constexpr double kLog2MarginOfChecksums = 5;
 
 // These only decide how tight the bound is, and what it costs.
 
@@ -36,6 +41,8 @@ inline constexpr int kFarthestNeighbour = 6;  // In bonds, for the order of a ch
 // The chain's bond in the estimate, and in the first attempt. Each further one has half as much
 // again.
 inline constexpr std::size_t kFirstBond = 8, kMostBond = 512;
+// No attempt is begun whose flops, which grow about so, would not be left.
+inline constexpr double kPowerOfBondInFlops = 2.6;
 // An attempt is given up if its norms exceed the estimate's by so many bits, plus their share of
 // those that the tolerance leaves.
 inline constexpr double kBitsOfPatience = 1;

@@ -95,6 +95,7 @@ struct Form {
 };
 
 Form form_of(const Plan& plan, const Network& given) {
+  if (plan.norm_proof) return {"proved", "the error of this norm is proved, so the job runs once"};
   if (plan.complex_result != ComplexResult::kNone) {
     return {"real", "each ket is merged with its bra, so the job runs in real numbers"};
   }

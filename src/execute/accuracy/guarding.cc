@@ -26,6 +26,13 @@ void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
   written.seal += Seal(1);
 }
 
+// Empty unless the run in hand is to be proved.
+std::span<const double> most_log2_gaps(const Context& context, ValueId result) {
+  const std::optional<NormProof>& proof = context.plan.norm_proof;
+  if (!proof || context.run != 0) return {};
+  return proof->log2_gaps.at(result);
+}
+
 }  // namespace
 
 void seal_part(const Context& context, Part& part, std::uint64_t elements) {
@@ -122,6 +129,9 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   std::optional<PhaseCorrection::Execution> correction;
   if (guards.audit && guards.audit->fits(workspace.size()))
     audit.emplace(*guards.audit, operands, workspace, workers);
+  const std::span gaps = most_log2_gaps(context_, phase_.result);
+  if (audit) audit->most_log2_gaps = gaps;
+  if (guards.audit && !audit && !gaps.empty()) outcome = AuditOutcome::kDoubtful;
   PassWatch watch;
   const auto before_pass = [&](std::size_t pass, std::span<const Part> tensor) {
     const std::optional<TileWeights>& weights = guards.watched[pass];
@@ -184,9 +194,9 @@ struct ProductGuard::Guards {
   std::map<std::size_t, ProductAudit::Folded> factors;  // By need.
 };
 
-ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry,
+ProductGuard::ProductGuard(Context& context, const MultiplyGeometry& geometry, ValueId result,
                            std::uint64_t end_turn)
-    : context_(context) {
+    : context_(context), result_(result) {
   ProductShape shape = geometry.product();
   shape.element = context.values.element();
   guards_ = std::make_unique<Guards>(Guards{shape, end_turn});
@@ -223,7 +233,12 @@ void ProductGuard::add(const Part& left, const Part& right, Part& sum,
   const auto [found, seal] = audit.sign_sum(sum, workers);
   total.seal += seal;
   const Signature right_one = expected.extract(block).mapped();
-  if (agree(right_one, found)) return;
+  if (agree(right_one, found)) {
+    const std::span gaps = most_log2_gaps(context_, result_);
+    if (!gaps.empty() && !(log2_gap(right_one, found) <= gaps[0]))
+      settle(context_, AuditOutcome::kDoubtful, total);
+    return;
+  }
   // The terms are that much larger if all the weight lies on one of them.
   const Signature more{0, right_one.slack * std::sqrt(shape.batch * shape.inner), right_one.exp2};
   const bool is_explained = agree(right_one + more, found);

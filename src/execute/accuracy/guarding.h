@@ -50,7 +50,8 @@ class PhaseGuard {
 // it.
 class ProductGuard {
  public:
-  ProductGuard(Context& context, const MultiplyGeometry& geometry, std::uint64_t end_turn);
+  ProductGuard(Context& context, const MultiplyGeometry& geometry, ValueId result,
+               std::uint64_t end_turn);
   ~ProductGuard();
 
   // In place of add_product().
@@ -63,6 +64,7 @@ class ProductGuard {
   struct Guards;
 
   Context& context_;
+  ValueId result_;
   std::unique_ptr<Guards> guards_;
 };
 

@@ -25,19 +25,19 @@ namespace {
 // was free at the start, which the memory bound rules out.
 class Summa {
  public:
-  Summa(Context& context, const MultiplyGeometry& geometry, Share& result,
+  Summa(Context& context, const MultiplyGeometry& geometry, ValueId result,
         const BlockMap& first_owners, Stage stage)
       : context_(context),
         geometry_(geometry),
         first_owners_(first_owners),
         stage_(stage),
         turns_(geometry.turns(stage)),
-        result_(result),
+        result_(context.values.share(result)),
         groups_(groups_of(context.rank)),
         next_{.turn = turns_.begin},
         transfers_(context) {
     for (const Group& group : groups_) rounds_.push_back(geometry_.round(group.blocks));
-    if (is_guarded(context)) guard_.emplace(context, geometry, turns_.end);
+    if (is_guarded(context)) guard_.emplace(context, geometry, result, turns_.end);
   }
 
   void execute() {
@@ -216,7 +216,7 @@ double execute_multiply_stage(Context& context, const Multiply& multiply, StageP
   }
   const Stage stage = geometry.next_stage(progress.done, share, context.block_map);
   const BlockMap first_owners(progress.begun_by);
-  Summa(context, geometry, context.values.share(multiply.result), first_owners, stage).execute();
+  Summa(context, geometry, multiply.result, first_owners, stage).execute();
   progress.done = stage.end;
   if (progress.done == progress.total) {
     progress = {};

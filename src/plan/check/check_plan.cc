@@ -208,11 +208,13 @@ void check_modes(const Program& program, const Modes& modes) {
   }
 }
 
-void check_runs(const Checks& checks, ElementType element, bool is_proved) {
+// A plan that has a proof, or has had one, makes its first check only if that is needed.
+void check_runs(const Checks& checks, ElementType element) {
   const auto count = [&](Rounding rounding) { return std::ranges::count(checks.runs, rounding); };
   const std::size_t shifted = count(Rounding::kShifted);
   const std::uint32_t first_runs = checks.assurance != Assurance::kMeasured ? 1 : shifted ? 3 : 2;
-  require(checks.first_runs == (is_proved ? 1 : first_runs) && first_runs <= checks.runs.size(),
+  require((checks.first_runs == first_runs || (checks.first_runs == 1 && first_runs == 2)) &&
+              first_runs <= checks.runs.size(),
           "runs are missing");
   const bool probed = first_runs == 2 && checks.runs[1] == Rounding::kProbe;
   require(checks.runs[0] == (probed ? Rounding::kGauged : Rounding::kPlain),
@@ -237,7 +239,7 @@ void check_wide(const Plan& plan) {
     return run == Rounding::kPlain || run == Rounding::kPerturbed || run == Rounding::kLoud;
   };
   require(std::ranges::all_of(checks.runs, is_known) && !checks.turned && !checks.audited &&
-              !checks.narrow && !plan.log2_proved_error,
+              !checks.narrow && !plan.norm_proof,
           "wide numbers have no such checks");
   require(plan.program.sector_phases.empty() && plan.program.readings.empty() &&
               !plan.program.krylov && plan.complex_result == ComplexResult::kNone &&
@@ -287,6 +289,20 @@ void check_certificate(const Plan& plan) {
   }
 }
 
+void check_norm_proof(const Plan& plan) {
+  require(plan.checks.audited && plan.slices == 1 && !plan.sampling && !plan.certificate &&
+              plan.program.sector_phases.empty() && plan.program.environments.empty(),
+          "the plan cannot have a proof");
+  const auto& gaps = plan.norm_proof->log2_gaps;
+  for (const Operation& operation : plan.program.operations) {
+    if (std::holds_alternative<Load>(operation.action)) continue;
+    const auto* const phase = std::get_if<Phase>(&operation.action);
+    const auto found = gaps.find(result_of(operation));
+    require(found != gaps.end() && found->second.size() == (phase ? phase->steps.size() + 1 : 1),
+            "a proof lacks a step");
+  }
+}
+
 }  // namespace plan_check
 
 void check_plan(const Plan& plan) {
@@ -313,7 +329,7 @@ void check_plan(const Plan& plan) {
   for (const Operation& operation : program.operations) {
     require(operation.seconds >= 0 && std::isfinite(operation.seconds), "a time is not a number");
   }
-  check_runs(plan.checks, plan.program.element, plan.log2_proved_error || plan.certificate);
+  check_runs(plan.checks, plan.program.element);
   check_environments(plan.network, program);
   check_complex_result(plan);
   check_operations(plan.network, program);
@@ -321,6 +337,7 @@ void check_plan(const Plan& plan) {
   if (program.krylov) check_krylov(plan);
   check_periods(plan.network, program);
   check_places(program);
+  if (plan.norm_proof) check_norm_proof(plan);
   if (plan.certificate) check_certificate(plan);
 }
 

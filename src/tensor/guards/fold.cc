@@ -78,6 +78,11 @@ Signature operator+(const Signature& first, const Signature& second) {
   return {first.sum * one + second.sum * other, first.slack * one + second.slack * other, exp2};
 }
 
+double log2_gap(const Signature& first, const Signature& second) {
+  const Signature gap = first + Signature{-second.sum, second.slack, second.exp2};
+  return std::log2(std::abs(gap.sum)) + static_cast<double>(gap.exp2);
+}
+
 bool agree(const Signature& first, const Signature& second) {
   const Signature difference = first + Signature{-second.sum, second.slack, second.exp2};
   return std::abs(difference.sum) <= difference.slack && std::isfinite(difference.slack);

@@ -30,6 +30,8 @@ struct Signature {
 };
 
 Signature operator+(const Signature& first, const Signature& second);
+// Of how far the two differ.
+double log2_gap(const Signature& first, const Signature& second);
 bool agree(const Signature& first, const Signature& second);
 
 class Fold {

@@ -154,12 +154,15 @@ AuditOutcome RunAudit::Execution::finish(const Signature& of_output) {
 void RunAudit::Execution::compare(Signature found) {
   const auto& [input, seal, of_input, expected] = reading_.value();
   if (on_gap) {
-    const Signature gap = expected + Signature{-found.sum, found.slack, found.exp2};
-    on_gap(pass_, std::log2(std::abs(gap.sum)) + static_cast<double>(gap.exp2));
+    on_gap(pass_, log2_gap(expected, found));
     found.slack *= kSlackOfCorrection;
   }
-  if (agree(expected, found)) return;
   const Audited& pass = audit_.passes_[pass_];
+  if (!most_log2_gaps.empty() &&
+      !(log2_gap(expected, found) <= most_log2_gaps[pass.first_step + pass.steps])) {
+    outcome_ = std::max(outcome_, AuditOutcome::kDoubtful);
+  }
+  if (agree(expected, found)) return;
   const double growth =
       audit_.growth_.log2(pass.first_step, pass.first_step + pass.steps, operands_) +
       kMarginOfGrowthLog2;

@@ -46,6 +46,8 @@ class RunAudit {
     // Of a corrected run, whose noise is larger, and which judges the gaps by its own bound. It
     // gets the base 2 logarithm of how far the two signatures of each pass's output differ.
     std::function<void(std::size_t pass, double log2_gap)> on_gap;
+    // Of a proved run, by the number of steps done. A larger gap is at least doubtful.
+    std::span<const double> most_log2_gaps;
 
    private:
     void take(const PassAudit::Reading& reading);
