@@ -1,15 +1,13 @@
 #include "tensor/expectation.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <complex>
-#include <type_traits>
-#include <vector>
+#include <ranges>
+#include <utility>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
-#include "tensor/dither.h"
 #include "tensor/noise.h"
 #include "tensor/scaling.h"
 
@@ -19,92 +17,33 @@ namespace {
 using Wide = std::complex<long double>;
 using Offsets = std::vector<std::uint64_t>;
 
-// Doubles add up at most so many products, in so many separate sums. Those go on in long doubles,
-// a group at a time, so that no sum is long.
-constexpr std::uint64_t kStretch = 128, kSums = 4, kGroup = 1024;
-// Twice the roundings that a term can meet, which covers both parts of a complex one.
-constexpr double kMostError = 2 * (1.0 * kStretch / kSums + 8) * 0x1p-53;
+constexpr Bytes kChunkBytes = 16 * KiB;
+constexpr std::size_t kMostOverlaps = 256;  // That one trip through the block makes.
+constexpr std::int64_t kMostShift = 4000;   // Of a part. Long doubles hold products of two such.
+// Twice the roundings that a term can meet, with 2 for the long doubles, which covers both parts of
+// a complex one.
+constexpr double kMostError = 2.0 * (OverlapKernel::kMostRoundings + 2) * 0x1p-53;
 
-struct Axis {
-  std::uint64_t size = 1, stride = 0;
-};
-
-void extend(Offsets& offsets, Axis axis) {
-  const std::size_t count = offsets.size();
-  for (std::uint64_t digit = 1; digit < axis.size; ++digit) {
-    for (std::size_t i = 0; i < count; ++i) offsets.push_back(offsets[i] + digit * axis.stride);
-  }
-}
-
-// The places of a block at which some modes are 0.
-class Rest {
+// It adds a group at a time, so that no sum is long.
+class LongSum {
  public:
-  Rest(const Modes& layout, std::span<const Mode> fixed) {
-    std::uint64_t stride = 1;
-    for (auto mode = layout.rbegin(); mode != layout.rend(); stride *= mode++->size) {
-      if (std::ranges::count(fixed, *mode) > 0) continue;
-      if (near_.size() * mode->size <= kStretch) {
-        extend(near_, {mode->size, stride});
-      } else {
-        far_.push_back({mode->size, stride});
-        stretches_ *= mode->size;
-      }
-    }
+  void add(Wide term) {
+    constexpr std::uint32_t kGroup = 1024;
+    group_ += term;
+    if (++terms_ % kGroup == 0) total_ += std::exchange(group_, {});
   }
-
-  std::uint64_t size() const { return stretches_ * near_.size(); }
-
-  // The sum of conj(left) * right.
-  template <class T>
-  Wide overlap(const T* left, const T* right) const {
-    std::vector<std::uint64_t> digits(far_.size());
-    Wide total, group;
-    for (std::uint64_t done = 0, start = 0; done < stretches_;) {
-      group += left == right ? of_stretch<true>(left + start, left + start)
-                             : of_stretch<false>(left + start, right + start);
-      if (++done % kGroup == 0) total += std::exchange(group, {});
-      hang_detection::tick();
-      for (std::size_t i = 0; i < far_.size(); ++i) {
-        start += far_[i].stride;
-        if (++digits[i] < far_[i].size) break;
-        start -= far_[i].size * far_[i].stride;
-        digits[i] = 0;
-      }
-    }
-    return total + group;
-  }
+  Wide total() const { return total_ + group_; }
 
  private:
-  template <bool IsSquare, class T>
-  Wide of_stretch(const T* left, const T* right) const {
-    std::array<double, kSums> real{}, imag{};
-    const auto add = [&](std::size_t sum, std::uint64_t offset) {
-      const T a = left[offset], b = right[offset];
-      if constexpr (std::is_same_v<T, double>) {
-        real[sum] += a * b;
-      } else {
-        real[sum] += a.real() * b.real() + a.imag() * b.imag();
-        if constexpr (!IsSquare) imag[sum] += a.real() * b.imag() - a.imag() * b.real();
-      }
-    };
-    std::size_t i = 0;
-    for (; i + kSums <= near_.size(); i += kSums) {
-#pragma GCC unroll 4
-      for (std::size_t sum = 0; sum < kSums; ++sum) add(sum, near_[i + sum]);
-    }
-    for (; i < near_.size(); ++i) add(0, near_[i]);
-    return {(real[0] + real[1]) + (real[2] + real[3]), (imag[0] + imag[1]) + (imag[2] + imag[3])};
-  }
-
-  Offsets near_{0};
-  std::vector<Axis> far_;  // Fastest first.
-  std::uint64_t stretches_ = 1;
+  Wide total_, group_;
+  std::uint32_t terms_ = 0;
 };
 
-std::uint64_t stride_in(const Modes& layout, Mode mode) {
-  const auto place = std::ranges::find(layout, mode);
-  HARROW_CHECK(place != layout.end());
-  return volume(Modes(place + 1, layout.end()));
+void extend(Offsets& offsets, std::uint64_t size, std::uint64_t stride) {
+  const std::size_t count = offsets.size();
+  for (std::uint64_t digit = 1; digit < size; ++digit) {
+    for (std::size_t i = 0; i < count; ++i) offsets.push_back(offsets[i] + digit * stride);
+  }
 }
 
 // Uniform in [-1, 1).
@@ -114,87 +53,214 @@ long double draw(Dither dither, std::uint64_t place) {
 
 }  // namespace
 
-Expectations::Expectations(ElementType type, const Part& block, Modes layout)
-    : type_(type), block_(block), layout_(std::move(layout)) {
-  HARROW_CHECK(type == in_double(type));
-  if (block.magnitude.largest == 0) return;
-  const Rest all(layout_, {});
-  squares_ = is_real(type) ? all.overlap(block.as<double>(), block.as<double>()).real()
-                           : all.overlap(block.as<Complex>(), block.as<Complex>()).real();
-  take_underflow_flag();  // Squares that small are far within kMostError.
-}
-
-double Expectations::add(const Matrix& matrix, Part& sum) const {
-  return is_real(type_) ? add_as<double>(matrix, sum) : add_as<Complex>(matrix, sum);
-}
-
-template <class T>
-double Expectations::add_as(const Matrix& matrix, Part& sum) const {
-  // By the value of the diagonal modes, or of the others: offsets in the block and in the matrix.
-  Offsets shared{0}, shared_entry{0}, own{0}, row_entry{0}, column_entry{0};
-  for (std::size_t i = 0; i < matrix.columns.size(); ++i) {
-    const Mode mode = matrix.columns[i];
-    const bool is_diagonal = matrix.rows[i] == mode;
-    extend(is_diagonal ? shared : own, {mode.size, stride_in(layout_, mode)});
-    extend(is_diagonal ? shared_entry : column_entry, {mode.size, matrix.column_strides[i]});
-    if (!is_diagonal) extend(row_entry, {mode.size, matrix.row_strides[i]});
+// Of one block.
+class Expectations::Measurement {
+ public:
+  Measurement(const Expectations& of, std::span<const Part> block, std::span<const Part> matrices)
+      : of_(of),
+        block_(block),
+        whole_(block.size() == 1 ? block.front().magnitude : whole_of(block)),
+        matrices_(matrices),
+        doubles_(is_real(of.type_) ? 1 : 2),
+        values_(matrices.size()),
+        norms_(matrices.size()) {
+    for (const Part& part : block) {
+      const std::int64_t shift =
+          std::clamp<std::int64_t>(part.magnitude.exp2 - whole_.exp2, -kMostShift, kMostShift);
+      scales_.push_back(part.magnitude.largest == 0 ? 0
+                                                    : std::ldexp(1.0L, static_cast<int>(shift)));
+    }
+    for (std::uint32_t term = 0; term < matrices.size(); ++term)
+      is_real(of.type_) ? list_overlaps<double>(term) : list_overlaps<Complex>(term);
+    make_overlaps();
   }
 
-  const Rest rest(layout_, matrix.columns);
-  Wide value;
-  long double norm = 0;  // Of the matrix's moduli: no less than its largest singular value.
-  double multiply_adds = 0;
-  for (std::size_t outer = 0; outer < shared.size(); ++outer) {
-    const T* elements = block_.as<T>() + shared[outer];
-    const auto entry = [&](std::size_t row, std::size_t column) {
-      return Wide(matrix.part.as<T>()[shared_entry[outer] + row_entry[row] + column_entry[column]]);
+  double multiply_adds() const { return multiply_adds_; }
+
+  Number number(std::size_t term) const {
+    const long double norm = norms_[term];
+    Wide value = values_[term].total();
+    if (const Dither dither = of_.terms_[term].shape.of_all_blocks; dither.checks())
+      value +=
+          kMostError * norm * squares_ * Wide(draw(dither, 0), doubles_ == 1 ? 0 : draw(dither, 1));
+
+    // The running estimate: an error e of the elements moves the value by norm * e * (2 * rms + e).
+    const Magnitude &state = whole_, &given = matrices_[term].magnitude;
+    const long double count = of_.elements_, rms = std::sqrt(squares_ / count);
+    const long double noise =
+        norm * (count * state.noise * (2 * rms + state.noise) + kRounding * squares_);
+    const long double scale = std::max(norm * squares_, noise);
+    const int shift = scale > 0 ? std::ilogb(scale) : 0;
+    const auto stored = [&](long double figure) {
+      const long double scaled = std::ldexp(figure, -shift);
+      return std::abs(scaled) < 0x1p-100 ? 0.0 : static_cast<double>(scaled);
     };
-    for (std::size_t row = 0; row < own.size(); ++row) {
-      long double moduli = 0;
-      Wide of_row;
-      for (std::size_t column = 0; column < own.size(); ++column) {
-        const Wide upper = entry(row, column), lower = entry(column, row);
-        moduli += std::max(std::abs(upper), std::abs(lower));
-        if (column < row || squares_ == 0 || (upper == Wide() && lower == Wide())) continue;
-        const Wide overlap = rest.overlap(elements + own[row], elements + own[column]);
-        of_row += column == row ? upper * overlap : upper * overlap + lower * std::conj(overlap);
-        multiply_adds +=
-            static_cast<double>(rest.size()) * (column == row && !is_real(type_) ? 0.5 : 1);
+    Number number{{stored(value.real()), stored(value.imag())},
+                  {.exp2 = 2 * state.exp2 + given.exp2 + shift,
+                   .noise = stored(noise),
+                   .amplification = state.amplification,
+                   .roundings = state.roundings + 1}};
+    set_extent(number.magnitude, Extent::of(number.element), 1);
+    if (const long double lost = state.lost_log2; std::isfinite(lost) && norm > 0) {
+      const long double partner = std::max(std::log2(2 * rms), lost) + 1;
+      number.magnitude.lost_log2 =
+          static_cast<float>(lost + partner + std::log2(norm * count) - shift);
+    }
+    return number;
+  }
+
+ private:
+  // Between the elements of one row and of one column of a matrix. It serves the mirrored entry
+  // too.
+  struct Overlap {
+    std::uint32_t term = 0;
+    std::uint64_t row = 0, column = 0;  // Offsets in the block.
+    std::uint64_t far_row = 0;          // The part of the first that chooses the chunk.
+    Complex upper, lower;
+    LongSum sum;
+  };
+
+  template <class T>
+  void list_overlaps(std::uint32_t number) {
+    const Term& term = of_.terms_[number];
+    const Shape& shape = term.shape;
+    // By the value of the diagonal modes, or of the others: offsets in the block and in the matrix.
+    Offsets shared{0}, shared_entry{0}, own{0}, row_entry{0}, column_entry{0};
+    for (std::size_t i = 0; i < shape.columns.size(); ++i) {
+      const std::uint64_t size = shape.columns[i].size;
+      const bool is_diagonal = shape.rows[i] == shape.columns[i];
+      extend(is_diagonal ? shared : own, size, term.strides[i]);
+      extend(is_diagonal ? shared_entry : column_entry, size, shape.column_strides[i]);
+      if (!is_diagonal) extend(row_entry, size, shape.row_strides[i]);
+    }
+    for (std::size_t outer = 0; outer < shared.size(); ++outer) {
+      const T* entries = matrices_[number].as<T>() + shared_entry[outer];
+      for (std::size_t row = 0; row < own.size(); ++row) {
+        long double moduli = 0;
+        for (std::size_t column = 0; column < own.size(); ++column) {
+          const Complex upper = entries[row_entry[row] + column_entry[column]];
+          const Complex lower = entries[row_entry[column] + column_entry[row]];
+          if (upper == Complex() && lower == Complex()) continue;
+          moduli += std::max(std::abs(Wide(upper)), std::abs(Wide(lower)));
+          if (column < row) continue;
+          if (overlaps_.size() == kMostOverlaps) make_overlaps();
+          const std::uint64_t left = shared[outer] + own[row];
+          overlaps_.push_back({number, left, shared[outer] + own[column], left - left % of_.chunk_,
+                               upper, column == row ? Complex() : lower});
+        }
+        norms_[number] = std::max(norms_[number], moduli);
       }
-      value += of_row;
-      norm = std::max(norm, moduli);
     }
   }
-  if (const Dither dither = matrix.of_all_blocks; dither.checks())
-    value +=
-        kMostError * norm * squares_ * Wide(draw(dither, 0), is_real(type_) ? 0 : draw(dither, 1));
 
-  // The running estimate: an error e of the elements moves the value by norm * e * (2 * rms + e).
-  const Magnitude &state = block_.magnitude, &given = matrix.part.magnitude;
-  const long double count = volume(layout_), rms = std::sqrt(squares_ / count);
-  const long double noise =
-      norm * (count * state.noise * (2 * rms + state.noise) + kRounding * squares_);
-  const long double scale = std::max(norm * squares_, noise);
-  const int shift = scale > 0 ? std::ilogb(scale) : 0;
-  const auto stored = [&](long double number) {
-    const long double scaled = std::ldexp(number, -shift);
-    return std::abs(scaled) < 0x1p-100 ? 0.0 : static_cast<double>(scaled);
-  };
-  Complex element(stored(value.real()), stored(value.imag()));
-  Part term{reinterpret_cast<std::byte*>(&element),
-            {.exp2 = 2 * state.exp2 + given.exp2 + shift,
-             .noise = stored(noise),
-             .amplification = state.amplification,
-             .roundings = state.roundings + 1}};
-  set_extent(term.magnitude, Extent::of(element), 1);
-  if (const long double lost = state.lost_log2; std::isfinite(lost) && norm > 0) {
-    const long double partner = std::max(std::log2(2 * rms), lost) + 1;
-    term.magnitude.lost_log2 = static_cast<float>(lost + partner + std::log2(norm * count) - shift);
+  void make_overlaps() {
+    LongSum squares;
+    const std::uint64_t end = whole_.largest == 0 ? 0 : of_.elements_;
+    for (std::uint64_t start = 0; start < end; start += of_.chunk_) {
+      hang_detection::tick();
+      const Wide of_chunk = sum_in_chunk(of_.identity_, start, start);
+      squares.add(of_chunk);
+      const Term* term = nullptr;
+      std::uint64_t far = 0;  // The part of `start` that the term's modes make.
+      for (Overlap& overlap : overlaps_) {
+        if (const Term* own = &of_.terms_[overlap.term]; std::exchange(term, own) != own) {
+          far = 0;
+          for (const auto [size, stride] : own->far) far += start / stride % size * stride;
+        }
+        if (overlap.far_row != far) continue;
+        const bool is_whole =
+            overlap.row == overlap.column && term->far.size() == term->strides.size();
+        overlap.sum.add(is_whole ? of_chunk
+                                 : sum_in_chunk(*term, start - far + overlap.row,
+                                                start - far + overlap.column));
+      }
+    }
+    squares_ = squares.total().real();
+    for (const Overlap& one : overlaps_) {
+      const Wide sum = one.sum.total();
+      values_[one.term].add(Wide(one.upper) * sum + Wide(one.lower) * std::conj(sum));
+    }
+    overlaps_.clear();
   }
-  take_underflow_flag();
-  const DitherScope of_sum(2);
-  add_to(type_, sum, term, 1);
-  return multiply_adds;
+
+  Wide sum_in_chunk(const Term& term, std::uint64_t left, std::uint64_t right) {
+    const std::uint64_t left_part = left / of_.part_, right_part = right / of_.part_;
+    const double* const first = block_[left_part].as<double>() + doubles_ * (left % of_.part_);
+    const double* const second = block_[right_part].as<double>() + doubles_ * (right % of_.part_);
+    const auto sum = left == right ? term.kernel.of_one : term.kernel.of_two;
+    Wide total;
+    for (std::span rest(term.starts); !rest.empty();) {
+      const std::size_t count = std::min(rest.size(), OverlapKernel::kMostStarts);
+      total += sum(first, second, rest.first(count));
+      rest = rest.subspan(count);
+    }
+    // A complex square takes half a multiply-add.
+    multiply_adds_ +=
+        static_cast<double>(term.starts.size() * term.kernel.width) * (doubles_ == 1   ? 1
+                                                                       : left == right ? 0.25
+                                                                                       : 0.5);
+    return total * (scales_[left_part] * scales_[right_part]);
+  }
+
+  const Expectations& of_;
+  const std::span<const Part> block_;
+  const Magnitude whole_;
+  std::vector<long double> scales_;  // By part, for the exponent of the whole.
+  const std::span<const Part> matrices_;
+  const std::uint64_t doubles_;  // In an element.
+  std::vector<Overlap> overlaps_;
+  std::vector<LongSum> values_;
+  std::vector<long double>
+      norms_;                // Of each matrix's moduli: no less than its largest singular value.
+  long double squares_ = 0;  // Of the stored elements.
+  double multiply_adds_ = 0;
+};
+
+Expectations::Expectations(ElementType type, const Modes& layout, std::size_t part_modes,
+                           std::vector<Shape> shapes)
+    : type_(type),
+      elements_(volume(layout)),
+      part_(volume(Modes(layout.begin() + part_modes, layout.end()))) {
+  HARROW_CHECK(type == in_double(type));
+  for (const Mode mode : layout | std::views::drop(part_modes) | std::views::reverse) {
+    if (chunk_ * mode.size * size_of(type) > kChunkBytes) break;
+    chunk_ *= mode.size;
+  }
+  identity_ = term_for({}, layout);
+  for (Shape& shape : shapes) terms_.push_back(term_for(std::move(shape), layout));
+}
+
+Expectations::Term Expectations::term_for(Shape shape, const Modes& layout) const {
+  Term term;
+  std::vector<Axis> near;
+  const std::uint64_t doubles = is_real(type_) ? 1 : 2;
+  std::uint64_t run = chunk_;
+  for (const Mode mode : shape.columns) {
+    const auto place = std::ranges::find(layout, mode);
+    HARROW_CHECK(place != layout.end());
+    const std::uint64_t stride = term.strides.emplace_back(volume(Modes(place + 1, layout.end())));
+    (stride < chunk_ ? near : term.far).push_back({mode.size, stride});
+    run = std::min(run, stride);
+  }
+  term.kernel = overlap_kernel(type_, run * doubles);
+  for (std::uint64_t first = 0; first < chunk_; first += run) {
+    if (std::ranges::any_of(near, [&](Axis axis) { return first / axis.stride % axis.size != 0; }))
+      continue;
+    for (std::uint64_t done = 0; done < run * doubles; done += term.kernel.width)
+      term.starts.push_back(static_cast<std::uint16_t>(first * doubles + done));
+  }
+  term.shape = std::move(shape);
+  return term;
+}
+
+double Expectations::measure(std::span<const Part> block, std::span<const Part> matrices,
+                             std::span<Number> numbers) const {
+  HARROW_CHECK(matrices.size() == terms_.size() && numbers.size() == terms_.size());
+  const Measurement measurement(*this, block, matrices);
+  for (std::size_t term = 0; term < numbers.size(); ++term)
+    numbers[term] = measurement.number(term);
+  take_underflow_flag();  // Squares that small are far within kMostError.
+  return measurement.multiply_adds();
 }
 
 }  // namespace harrow

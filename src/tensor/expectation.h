@@ -1,50 +1,72 @@
-// The expectation value of a small matrix in a block: the sum of conj(x[row, rest]) * matrix[row,
-// column] * x[column, rest]. It is not normalised.
+// The expectation values of small matrices in a block: each the sum of conj(x[row, rest]) *
+// matrix[row, column] * x[column, rest]. They are not normalised.
 //
-// Its own error is at most a few dozen roundings of the block's squared norm times the matrix's
-// norm. A check could repeat such an error, so it adds noise as large as that bound. So the value
-// is checked against that scale, and a far smaller one needs an absolute tolerance.
+// The block is read one *chunk* at a time, which stays in the first cache for all the matrices.
 //
-// The count: a term takes 2 roundings, at most 34 additions and 2 more to join the sums. All the
-// rest is in long doubles. Blocks that are alike have errors that are alike, so all the blocks of
-// one value get the same share of their bound as noise. Independent draws would cancel.
+// A value's own error is at most a few dozen roundings of the block's squared norm times the
+// matrix's norm. A check could repeat such an error, so it adds noise as large as that bound. So
+// the value is checked against that scale, and a far smaller one needs an absolute tolerance.
+//
+// The count is in simd/overlap.h, and all the rest is in long doubles. Blocks that are alike have
+// errors that are alike, so all the blocks of one value get the same share of their bound as noise.
+// Independent draws would cancel.
 #pragma once
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "tensor/dither.h"
 #include "tensor/magnitude.h"
 #include "tensor/modes.h"
+#include "tensor/simd/overlap.h"
 
 namespace harrow {
 
+// It is made from shapes once. Several threads may then use it, each for a block.
 class Expectations {
  public:
-  // The block has one exponent, and must outlive this. It has real or complex doubles.
-  Expectations(ElementType type, const Part& block, Modes layout);
-
-  // Where a matrix acts on the block. Each mode of its rows goes with one of its columns, and both
+  // Where a matrix acts on a block. Each mode of its rows goes with one of its columns, and both
   // are the same if it is diagonal there.
-  struct Matrix {
-    Part part;
-    std::span<const Mode> rows, columns;  // The columns are modes of the block.
-    std::span<const std::uint64_t> row_strides,
-        column_strides;  // A diagonal's is with the columns.
+  struct Shape {
+    Modes rows, columns;                                     // The columns are modes of the block.
+    std::vector<std::uint64_t> row_strides, column_strides;  // A diagonal's is with the columns.
     Dither of_all_blocks;
   };
 
-  // Adds the value to `sum`, a single element, and returns the multiply-adds that it took.
-  double add(const Matrix& matrix, Part& sum) const;
+  struct Number {
+    Complex element;
+    Magnitude magnitude;
+  };
+
+  // For blocks of real or complex doubles, in parts that the first `part_modes` choose.
+  Expectations(ElementType type, const Modes& layout, std::size_t part_modes,
+               std::vector<Shape> shapes);
+
+  // Gives a number for each matrix, and returns the multiply-adds.
+  double measure(std::span<const Part> block, std::span<const Part> matrices,
+                 std::span<Number> numbers) const;
 
  private:
-  template <class T>
-  double add_as(const Matrix& matrix, Part& sum) const;
+  class Measurement;
+
+  struct Axis {
+    std::uint64_t size = 1, stride = 0;
+  };
+  struct Term {
+    Shape shape;
+    std::vector<std::uint64_t> strides;  // Of its columns, in the block.
+    std::vector<Axis> far;               // Those of them that choose the chunk.
+    OverlapKernel kernel;
+    std::vector<std::uint16_t> starts;  // The kernel's, in a chunk, where its other columns are 0.
+  };
+
+  Term term_for(Shape shape, const Modes& layout) const;
 
   ElementType type_;
-  Part block_;
-  Modes layout_;
-  long double squares_ = 0;  // Of the stored elements.
+  std::uint64_t elements_ = 1, part_ = 1, chunk_ = 1;
+  Term identity_;
+  std::vector<Term> terms_;
 };
 
 }  // namespace harrow

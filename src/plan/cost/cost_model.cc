@@ -103,12 +103,11 @@ double block_seconds(const Program& program, const Join& join, const GangRates& 
   return result.blocked() ? 0 : rates.memory(2.0 * volume(result.modes));
 }
 
-// Each term takes a pass of its own, with no vector instructions.
+// All terms share one pass, but each of their multiply-adds loads both its factors.
 double block_seconds(const Program& program, const Observe& observe, const GangRates& rates) {
-  constexpr double kSlowdown = 4;
-  const double passes = observe.terms.size() + 2;
+  constexpr double kSlowdown = 2;
   return rates.arithmetic(kSlowdown * multiply_adds_per_block(program, observe)) +
-         rates.memory(passes * volume(program.values[observe.input].modes));
+         rates.memory(volume(program.values[observe.input].modes));
 }
 
 // It waits for memory, and not for arithmetic.
