@@ -165,3 +165,37 @@ def test_a_job_that_is_fetched_by_name_gives_the_means(client: harrow.Client, te
     expected = np.array([[(1 - t * t) / (1 + t * t), -1] for t in range(4)])
     fetched = client.job("quench").result(PATIENCE_SECONDS).value
     assert np.allclose(fetched, expected if 0 in terms else expected @ [2, 0.5j])
+
+
+@pytest.mark.parametrize("phase", [0, 1j])
+def test_terms_reach_across_the_chunks_and_pieces_of_blocks_with_other_scales(
+    phase: complex,
+) -> None:
+    random, sizes = np.random.default_rng(2), [3, 2, 5, 2, 3, *[2] * 13]
+    count = len(sizes)
+    # A product state, whose pieces have many exponents; a reading; and a matrix on each site.
+    sites = [random.normal(size=n) * 2.0 ** np.arange(n) for n in sizes]
+    gates = [np.eye(n) + 0.2 * (1 + phase) * random.normal(size=(n, n)) for n in sizes]
+    arrays, inputs = [*sites, *sites, *gates], [[k] for k in range(count)] * 2
+    readings: list[Any] = [(count, 2 * count)]
+    inputs += [[count + k, k] for k in range(count)]
+    states = [gate @ site for gate, site in zip(gates, sites, strict=True)]
+    norms, expected = [np.vdot(one, one) for one in states], []
+    for a, b in ((k, (k + 7) % count) for k in range(count)):
+        first, second = random.normal(size=(sizes[a],) * 2), np.diag(random.normal(size=sizes[b]))
+        readings.append((len(arrays), len(arrays) + 1, "quadratic"))
+        arrays.append(np.einsum("Aa,Bb->ABab", first, second))
+        inputs.append([-1 - a, count + b, count + a, count + b])
+        means = [np.vdot(states[k], m @ states[k]) / norms[k] for k, m in ((a, first), (b, second))]
+        expected.append(np.prod(means))
+    readings.append((len(arrays), len(arrays) + count))
+    arrays, inputs = [*arrays, *sites], [*inputs, *([count + k] for k in range(count))]
+    norm = abs(np.prod(norms))
+    result = harrow.contract(arrays, inputs, (), readings=readings, atol=1e-9 * norm)
+    assert np.allclose(result.value[1:-1] / norm, expected, 0, 1e-13)
+
+
+def test_a_step_takes_no_more_flops_than_its_gates_one_by_one() -> None:
+    qubits, steps = 22, 3
+    echo = harrow.echo(plus(qubits), ring(qubits), steps, verify=False)
+    assert echo.stats.flops < 1.1 * steps * 16 * qubits * 2**qubits

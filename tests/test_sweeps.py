@@ -121,6 +121,13 @@ def test_all_lengths_of_a_ring_of_vertices_cost_little_more_than_the_longest() -
     assert scan.stats.flops < 1.3 * longest.stats.flops
 
 
+def test_a_row_of_ising_bonds_takes_four_flops_for_each_spin() -> None:
+    width, rows = 20, 10
+    row, free = harrow.transfer(*ising_row(width)), [np.ones(2)] * width
+    scan = row.powers(free, free, range(rows + 1), verify=False)
+    assert scan.stats.flops < 1.05 * rows * 4 * width * 2**width
+
+
 def test_lengths_beyond_the_range_of_doubles_are_bounded_in_one_run() -> None:
     row, free = harrow.transfer(*ising_row(14)), [np.ones(2)] * 14
     scan = row.powers(free, free, range(81))

@@ -79,7 +79,6 @@ A quench of 4 × 5 qubits and 20 steps, with RX on each site and RZZ on each bon
 
 With its check, the row of 20 Z takes 20.5 GFlop and 1.9 s. **The aim of 3 evolutions is met against a state vector's evolution, and missed against one amplitude.**
 The same wrong guess as above: an amplitude never forms the state between two steps, so the trunk alone costs 3.1 times as much. The test of the ratio first compared with an amplitude, and failed at 5.2; it now compares with the echo.
-It was not timed against Aer.
 
 ## Later repairs
 
@@ -94,9 +93,41 @@ A projector on a sector 2^-600 or 2^-900 below the rest, on each of 8 qubits of 
 
 [Eigenvalues](eigenvalues.md) were built in another way than was planned here, and [`expectations`](moments.md) now uses these readings.
 
+## Why steps were slow
+
+A listing of the programs' passes showed four causes. Times are of one thread on a busy machine, in one run.
+
+| cause | cure | gain |
+|---|---|---|
+| The order search takes the cut for a leaf in a file, and ranks mostly by flops. For a quench it gathered all RZZ gates into one operand of 2^19 elements, which cost a `Multiply` and a pass that only reordered. An Ising row got 106 flops and three passes. | `absorbing_path` lets the cut take neighbouring tensors in small groups. Both orders are laid out, and the faster is kept. | An Ising row has 88 flops and two passes. Together with the next: `powers` at width 22 from 2.13 to 1.69 s, and the echo of 22 qubits from 1.30 to 0.96 s. |
+| A reading's first step summed a block mode, so the whole cut was copied into other blocks first. | The steps that spare the block modes go first. | One pass in 4.5, and half the memory. It was not timed by itself. |
+| `Observe` made a scalar pass for each term, and its threads shared one block. | All terms read a chunk of 16 KiB in turn, with vector loads. Pieces are read where they lie, and each thread has a block. | Over the echo's time, 22 Z went from 1.90 to 0.15 s, and 22 X with 22 ZZ from 3.24 to 0.65 s. |
+| Sweeps were mistaken for programs for environments, and got no order within their pieces. This was the suspect above. | They get it. | None that could be measured: 2.44 s without, and 2.50 s with it. |
+
+Other inputs, before and after: a quench of 3 × 7 qubits 1.47 and 0.55 s; a brickwork of random gates 1.47 and 0.79 s; rings of vertices with D = 2, 3 and 4, 0.16, 0.25 and 0.72 s, and then 0.16, 0.29 and 0.72 s. For D = 3 the cost model prefers the new order wrongly.
+
+**Against Aer** 0.18.4, at 26 qubits, 30 steps and Z on each site, on 4 cores at a load of 50, once each: 126 s against 399 s, and 290 against 1,175 s of the processor. At 25 qubits and 3 steps, Aer had been the faster: 16 against 20 s.
+The two differ by up to 1.1e-10. That is Aer's error, it seems: at 24 qubits and 4 steps, a light cone shows 1.4e-11 in Aer and 9e-14 in Harrow.
+
+That job takes three runs. Every step rounds the same operands alike, so the norm drifts in proportion to the steps, by about 1e-15 each. The drift cancels in a mean, but the engine judges the readings before they are divided.
+Groups that are all alike make it up to twice as large, which cost one test a further run. Each reading's share of the tolerance was therefore raised from 0.25 to 0.45.
+
+## What stands in the way for Ising bonds
+
+All lengths still take 2.3 times the flops of the longest, and 5 times its time: 42 ms a row against 8.7 ms, at width 22. The closed job's program shows two advantages, and both come from never forming a row.
+
+- It sums every second spin first, so its front is a zigzag that replaces only half its spins in each row: 44 flops against 88.
+- One pass takes a tile through several rows, so it has far fewer passes than rows, where a sweep has two for each row and a third for the reading.
+
+| option, none of them built | estimate |
+|---|---|
+| Cut every second row, and read the lengths between through a copy of the row | 1.8 times the flops. |
+| Cut along the zigzag, so that readings repeat some of the trunk's leaves | 1.25 times the flops, but still two passes and a reading for each cut. |
+| Keep m vectors `last` × T^j, and cut every m rows | 2.5 times the time, and 7 times the memory, for m = 6. |
+
+A reading that only loads the 32 MiB once takes 3 ms at the 12 GB/s that one core gets, which is already the whole 30% that the aim allows. So 1.3 in time needs readings to be taken inside a tile's pass.
+
 ## What is still to build
 
-**A faster `Observe`.** It takes about 2 ns for each term and element, with no vector instructions, so 51 terms take more than twice the time of the steps. Diagonal terms could share one array of squares, and its marginals by halving: about 10 N flops for all of them.
-The others should go through a tile while it is in the first cache.
-
-**Values while the job runs.** Rank 0 has each reading as it is made, but it is checked only once the second run has passed it. The two runs would have to report their sums with their checkpoints.
+**Values while the job runs.** Rank 0 has each reading as it is made, but it is checked only once the second run has passed it, and one gang makes its runs one after the other. The runs would have to advance together, and report their sums with their checkpoints.
+The verdict on a reading would also have to be final, while today any later reading can call for a further run, or replace the answer.

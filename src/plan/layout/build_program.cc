@@ -42,6 +42,23 @@ using Tasks = std::deque<Task>;
 // By step of a stem: its operand, if that is made before the stem begins.
 using EarlyOperands = std::vector<std::optional<ValueId>>;
 
+// A reading shrinks its cut at every step. If it begins with the steps that need no other blocks,
+// little is left to move for the rest. Only steps that share no mode pass each other.
+void postpone_sums_of(const Modes& block_modes, std::vector<StemStep>& steps) {
+  std::vector<StemStep> first, last;
+  Modes later;  // Of the steps in `last`.
+  for (StemStep& step : steps) {
+    const Modes own = followed_by(followed_by(step.summed, step.kept), step.added);
+    const bool is_free = step.operand != kNoNode && step.growth() < 1 &&
+                         shared_with(step.summed, block_modes).empty() &&
+                         shared_with(own, later).empty();
+    if (!is_free) later = followed_by(later, without(own, later));
+    (is_free ? first : last).push_back(std::move(step));
+  }
+  std::ranges::move(last, std::back_inserter(first));
+  steps = std::move(first);
+}
+
 class Builder {
  public:
   Builder(const ModeTable& table, const ModeTree& tree, const Limits& limits,
@@ -185,6 +202,8 @@ class Builder {
   void expand_from(ValueId input, Stem stem, const Request& request, TreeId pin = kNoNode) {
     const Value cut = program_.values[input];
     const Value& asked = program_.values[request.value];
+    if (!program_.readings.empty() && tree_[request.node].modes.empty())
+      postpone_sums_of(cut.block_modes, stem.steps);
     // Any phase can cut a replicated value into its own blocks.
     const bool is_free = !cut.blocked() && !stem.steps.empty();
     Route route = find_route(stem, is_free ? std::nullopt : std::optional(cut.block_modes),

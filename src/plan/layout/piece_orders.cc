@@ -17,7 +17,8 @@ constexpr std::uint64_t kLeastOrderedElements = 1 << 14;
 // A backward sweep has layouts of its own, which mirror those of the forward one. Wide numbers
 // have passes of their own.
 void order_pieces(Program& program) {
-  if (!program.environments.empty() || is_wide(program.element)) return;
+  const bool is_sweep = !program.readings.empty() || program.krylov;
+  if ((!program.environments.empty() && !is_sweep) || is_wide(program.element)) return;
   std::vector<const Phase*> writers(program.values.size());
   for (const Operation& operation : program.operations) {
     const auto* const phase = std::get_if<Phase>(&operation.action);

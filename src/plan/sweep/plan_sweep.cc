@@ -8,13 +8,14 @@
 #include "base/confinement.h"
 #include "base/error.h"
 #include "plan/layout/lay_out.h"
+#include "plan/sweep/absorbing.h"
 #include "plan/sweep/readings.h"
 
 namespace harrow::sweep {
 namespace {
 
 // Gives a path for a part of the sweep. If the part begins with a cut, that is its leaf 0.
-using Orderer = std::function<SsaPath(const Network& part)>;
+using Orderer = std::function<SsaPath(const Network& part, bool has_cut)>;
 
 // Indices are numbered as the leaves meet them, so that parts of one structure are equal.
 Network part_of(const Network& network, const Indices* cut, Reading leaves, const Indices& output) {
@@ -48,7 +49,8 @@ SsaPath joined_path(const Network& network, std::span<const Reading> readings,
     if (cut) nodes.push_back(running);
     for (std::uint32_t leaf = leaves.begin; leaf < leaves.end; ++leaf) nodes.push_back(leaf);
     if (nodes.size() == 1) return nodes.back();
-    for (const auto& [first, second] : order(part_of(network, cut, leaves, output))) {
+    for (const auto& [first, second] :
+         order(part_of(network, cut, leaves, output), cut != nullptr)) {
       path.emplace_back(nodes[first], nodes[second]);
       nodes.push_back(network.inputs.size() + path.size() - 1);
     }
@@ -65,7 +67,7 @@ SsaPath joined_path(const Network& network, std::span<const Reading> readings,
   return path;
 }
 
-SsaPath as_listed(const Network& part) {
+SsaPath as_listed(const Network& part, bool /*has_cut*/ = false) {
   const auto leaves = static_cast<std::uint32_t>(part.inputs.size());
   SsaPath path;
   for (std::uint32_t leaf = 1; leaf < leaves; ++leaf)
@@ -88,26 +90,35 @@ class Searcher {
     if (options_.budget) *options_.budget /= kUsualStructures;
   }
 
-  SsaPath operator()(const Network& part) {
-    const auto [place, is_new] = known_.try_emplace({part.inputs, part.output, part.sizes});
-    if (is_new) place->second = search(part);
-    return place->second;
-  }
-
- private:
-  static constexpr double kUsualStructures = 3;  // The start, a step and a reading.
-
-  SsaPath search(const Network& part) const try {
+  SsaPath operator()(const Network& part) const try {
     if (deadline_.passed()) return as_listed(part);
     return make_plan(part, profile_, options_, stop_).path;
   } catch (const Refused&) {
     return as_listed(part);  // Only the whole sweep's layout can say what it needs.
   }
 
+ private:
+  static constexpr double kUsualStructures = 3;  // The start, a step and a reading.
+
   const ClusterProfile& profile_;
   PlanOptions options_;
   std::stop_token stop_;
   Deadline deadline_;
+};
+
+// Orders each structure once.
+class Memory {
+ public:
+  explicit Memory(std::function<SsaPath(const Network&)> order) : order_(std::move(order)) {}
+
+  SsaPath operator()(const Network& part) {
+    const auto [place, is_new] = known_.try_emplace({part.inputs, part.output, part.sizes});
+    if (is_new) place->second = order_(part);
+    return place->second;
+  }
+
+ private:
+  std::function<SsaPath(const Network&)> order_;
   std::map<std::tuple<std::vector<Indices>, Indices, std::vector<std::uint64_t>>, SsaPath> known_;
 };
 
@@ -122,13 +133,22 @@ Plan plan_sweep(const Network& network, const ClusterProfile& profile, const Pla
     return lay_out(network, joined_path(network, options.readings, order), {}, profile, options,
                    deadline);
   };
-  LayoutOutcome searched = laid_out(Searcher(profile, options, stop));
-  if (searched.plan) return std::move(*searched.plan);
-  LayoutOutcome listed = laid_out(as_listed);
-  if (listed.plan) return std::move(*listed.plan);
-  const bool is_leaner = listed.shortfall.node_bytes < searched.shortfall.node_bytes;
+  Memory searched(Searcher(profile, options, stop));
+  Memory absorbing([](const Network& part) { return absorbing_path(part, 0); });
+  LayoutOutcome best = laid_out([&](const Network& part, bool has_cut) {
+    return has_cut ? absorbing(part) : searched(part);
+  });
+  const auto consider = [&](LayoutOutcome other) {
+    const bool is_better =
+        best.plan ? other.plan && other.plan->prediction.time < best.plan->prediction.time
+                  : other.plan || other.shortfall.node_bytes < best.shortfall.node_bytes;
+    if (is_better) best = std::move(other);
+  };
+  consider(laid_out([&](const Network& part, bool) { return searched(part); }));
+  if (!best.plan) consider(laid_out(as_listed));
+  if (best.plan) return std::move(*best.plan);
   throw Refused("the sweep does not fit: {} (a sweep cannot be sliced)",
-                describe((is_leaner ? listed : searched).shortfall, profile));
+                describe(best.shortfall, profile));
 }
 
 }  // namespace harrow::sweep
