@@ -2,107 +2,151 @@
 
 #include <array>
 #include <cstring>
+#include <utility>
 
-namespace harrow::krylov {
+#include "tensor/tunables.h"
+
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "execute/krylov/vector_kernels.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace harrow::krylov::HWY_NAMESPACE {
 namespace {
 
-using Pair = double __attribute__((vector_size(2 * sizeof(double))));
-constexpr std::size_t kAtOnce = 4;
+#include "tensor/simd/vector.inc"
 
-Pair load(const double* place) {
-  Pair pair;
-  std::memcpy(&pair, place, sizeof pair);
-  return pair;
+using V = Vector<double>;
+constexpr std::size_t kWidth = kNumbersIn<V>, kAtOnce = 4;
+
+// With zeros beyond the `count` that are left.
+HWY_INLINE V load_some(const double* place, std::size_t count) {
+  V vector = {};
+  std::memcpy(&vector, place, count * sizeof(double));
+  return vector;
 }
 
-Pair swapped(Pair pair) {
-  return Pair{pair[1], pair[0]};
+// `even` in the real parts, and `odd` in the imaginary ones.
+HWY_INLINE V alternating(double even, double odd) {
+  V vector = {};
+  for (std::size_t lane = 0; lane < kWidth; ++lane) vector[lane] = lane % 2 == 0 ? even : odd;
+  return vector;
 }
 
-template <bool IsReal, std::size_t Count>
-void add_some(const Complex* multiples, double* const* vectors, std::size_t offset,
-              std::span<double> sum) {
-  std::array<Pair, Count> straight{}, crossed{};
-  std::array<const double*, Count> from{};
-  for (std::size_t k = 0; k < Count; ++k) {
-    straight[k] = Pair{multiples[k].real(), multiples[k].real()};
-    crossed[k] = Pair{-multiples[k].imag(), multiples[k].imag()};
-    from[k] = vectors[k] + offset;
-  }
-  for (std::size_t i = 0; i + 2 <= sum.size(); i += 2) {
-    Pair total = load(&sum[i]);
-#pragma GCC unroll 4
-    for (std::size_t k = 0; k < Count; ++k) {
-      const Pair term = load(from[k] + i);
-      total += IsReal ? straight[k] * term : straight[k] * term + crossed[k] * swapped(term);
-    }
-    std::memcpy(&sum[i], &total, sizeof total);
-  }
-  for (std::size_t k = 0; k < Count && sum.size() % 2 == 1; ++k)
-    sum.back() += straight[k][0] * from[k][sum.size() - 1];
+HWY_INLINE double total(V vector) {
+  double sum = 0;
+  for (std::size_t lane = 0; lane < kWidth; ++lane) sum += vector[lane];
+  return sum;
+}
+
+// Calls `work(first, count)` for whole vectors, and then for the rest.
+template <class Work>
+HWY_INLINE void in_vectors(std::size_t size, const Work& work) {
+  std::size_t first = 0;
+  for (; first + kWidth <= size; first += kWidth) work(first, kWidth);
+  if (first < size) work(first, size - first);
 }
 
 template <bool IsReal, std::size_t Count>
-void overlap_some(double* const* vectors, std::span<const double> other, double* sums) {
-  std::array<Pair, Count> straight{}, crossed{};
-  for (std::size_t i = 0; i + 2 <= other.size(); i += 2) {
-    const Pair own = load(&other[i]);
+struct AddSome {
+  static void run(std::size_t first, const Complex* multiples, double* const* vectors,
+                  std::size_t offset, std::span<double> sum) {
+    V straight[Count], crossed[Count];
+    const double* from[Count];
+    for (std::size_t k = 0; k < Count; ++k) {
+      straight[k] = broadcast(multiples[first + k].real());
+      crossed[k] = alternating(-multiples[first + k].imag(), multiples[first + k].imag());
+      from[k] = vectors[first + k] + offset;
+    }
+    in_vectors(
+        sum.size(), [&](std::size_t i, std::size_t count) __attribute__((always_inline)) {
+          V own = load_some(&sum[i], count);
+#pragma GCC unroll 4
+          for (std::size_t k = 0; k < Count; ++k) {
+            const V term = load_some(from[k] + i, count);
+            own = multiply_add(straight[k], term, own);
+            if constexpr (!IsReal) own = multiply_add(crossed[k], swap_parts(term), own);
+          }
+          std::memcpy(&sum[i], &own, count * sizeof(double));
+        });
+  }
+};
+
+template <bool IsReal, std::size_t Count>
+struct OverlapSome {
+  static void run(std::size_t first, double* const* vectors, std::span<const double> other,
+                  double* sums) {
+    V straight[Count] = {}, crossed[Count] = {};
+    in_vectors(
+        other.size(), [&](std::size_t i, std::size_t count) __attribute__((always_inline)) {
+          const V own = load_some(&other[i], count);
+#pragma GCC unroll 4
+          for (std::size_t k = 0; k < Count; ++k) {
+            const V term = load_some(vectors[first + k] + i, count);
+            straight[k] = multiply_add(term, own, straight[k]);
+            if constexpr (!IsReal) crossed[k] = multiply_add(term, swap_parts(own), crossed[k]);
+          }
+        });
 #pragma GCC unroll 4
     for (std::size_t k = 0; k < Count; ++k) {
-      const Pair term = load(vectors[k] + i);
-      straight[k] += term * own;
-      if constexpr (!IsReal) crossed[k] += term * swapped(own);
+      sums[2 * (first + k)] += total(straight[k]);
+      if constexpr (!IsReal) sums[2 * (first + k) + 1] += total(crossed[k] * alternating(1, -1));
     }
   }
-#pragma GCC unroll 4
-  for (std::size_t k = 0; k < Count; ++k) {
-    const double odd = other.size() % 2 == 1 ? vectors[k][other.size() - 1] * other.back() : 0;
-    sums[2 * k] += straight[k][0] + straight[k][1] + odd;
-    sums[2 * k + 1] += crossed[k][0] - crossed[k][1];
-  }
-}
+};
 
-// Calls `work<IsReal, Count>(first)` for groups of the vectors.
-template <bool IsReal>
-void in_groups(std::size_t count, const auto& work) {
+// Runs the kernel for groups of so many vectors.
+template <template <bool, std::size_t> class Kernel, bool IsReal, class... Arguments>
+void in_groups(std::size_t count, Arguments... arguments) {
   std::size_t first = 0;
   for (; first + kAtOnce <= count; first += kAtOnce)
-    work.template operator()<IsReal, kAtOnce>(first);
-  if (count - first == 3) work.template operator()<IsReal, 3>(first);
-  if (count - first == 2) work.template operator()<IsReal, 2>(first);
-  if (count - first == 1) work.template operator()<IsReal, 1>(first);
+    Kernel<IsReal, kAtOnce>::run(first, arguments...);
+  if (count - first == 3) Kernel<IsReal, 3>::run(first, arguments...);
+  if (count - first == 2) Kernel<IsReal, 2>::run(first, arguments...);
+  if (count - first == 1) Kernel<IsReal, 1>::run(first, arguments...);
 }
 
 }  // namespace
 
+void add_multiples_with(bool is_real, std::span<const Complex> multiples, double* const* vectors,
+                        std::size_t offset, std::span<double> sum) {
+  is_real ? in_groups<AddSome, true>(multiples.size(), multiples.data(), vectors, offset, sum)
+          : in_groups<AddSome, false>(multiples.size(), multiples.data(), vectors, offset, sum);
+}
+
+void add_overlaps_with(bool is_real, std::span<double* const> vectors,
+                       std::span<const double> other, double* sums) {
+  is_real ? in_groups<OverlapSome, true>(vectors.size(), vectors.data(), other, sums)
+          : in_groups<OverlapSome, false>(vectors.size(), vectors.data(), other, sums);
+}
+
+}  // namespace harrow::krylov::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace harrow::krylov {
+
+HWY_EXPORT(add_multiples_with);
+HWY_EXPORT(add_overlaps_with);
+
 void add_multiples(bool is_real, std::span<const Complex> multiples, double* const* vectors,
                    std::size_t offset, std::span<double> sum) {
-  const auto work = [&]<bool IsReal, std::size_t Count>(std::size_t first) {
-    add_some<IsReal, Count>(&multiples[first], vectors + first, offset, sum);
-  };
-  is_real ? in_groups<true>(multiples.size(), work) : in_groups<false>(multiples.size(), work);
+  HWY_DYNAMIC_DISPATCH(add_multiples_with)(is_real, multiples, vectors, offset, sum);
 }
 
 void add_overlaps(bool is_real, std::span<double* const> vectors, std::span<const double> other,
                   double* sums) {
-  const auto work = [&]<bool IsReal, std::size_t Count>(std::size_t first) {
-    overlap_some<IsReal, Count>(&vectors[first], other, sums + 2 * first);
-  };
-  is_real ? in_groups<true>(vectors.size(), work) : in_groups<false>(vectors.size(), work);
+  HWY_DYNAMIC_DISPATCH(add_overlaps_with)(is_real, vectors, other, sums);
 }
 
-double sum_of_squares(std::span<const double> vector) {
-  std::array<Pair, kAtOnce> sums{};
-  std::size_t i = 0;
-  for (; i + 2 * kAtOnce <= vector.size(); i += 2 * kAtOnce) {
-#pragma GCC unroll 4
-    for (std::size_t k = 0; k < kAtOnce; ++k)
-      sums[k] += load(&vector[i + 2 * k]) * load(&vector[i + 2 * k]);
-  }
-  const Pair both = (sums[0] + sums[1]) + (sums[2] + sums[3]);
-  double total = both[0] + both[1];
-  for (; i < vector.size(); ++i) total += vector[i] * vector[i];
-  return total;
+double sum_of_squares(std::span<double> vector) {
+  std::array<double, 2> sums{};
+  add_overlaps(true, std::array{vector.data()}, vector, sums.data());
+  return sums[0];
 }
 
 }  // namespace harrow::krylov
+#endif

@@ -1,5 +1,5 @@
 // Sums of long vectors, which are real, or complex as pairs of doubles. They wait for memory, so
-// they read four vectors at once, and need no more than the instructions that every processor has.
+// they read four vectors at once, with the widest loads that the processor has.
 #pragma once
 
 #include <span>
@@ -16,6 +16,6 @@ void add_multiples(bool is_real, std::span<const Complex> multiples, double* con
 void add_overlaps(bool is_real, std::span<double* const> vectors, std::span<const double> other,
                   double* sums);
 
-double sum_of_squares(std::span<const double> vector);
+double sum_of_squares(std::span<double> vector);
 
 }  // namespace harrow::krylov
