@@ -555,6 +555,7 @@ components:
         before: {type: array, items: {type: [string, integer]}, description: The labels that such a row takes.}
         after: {type: array, items: {type: [string, integer]}, description: "The labels that it hands on, in the same order."}
         krylov_vectors: {type: integer, minimum: 6, maximum: 96, description: How many vectors the search for eigenvalues holds. By default the planner chooses.}
+        vectors: {type: boolean, default: false, description: "Whether that search gives its eigenvectors too (formats/environments.md)."}
         most_products: {type: integer, minimum: 2, maximum: 20000, description: "How often that search may multiply by the row. By default 1,000, and 250 for each eigenvalue."}
         symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
           False looks for none, and true uses it wherever it can. See symmetry.md."}

@@ -276,3 +276,76 @@ def test_a_killed_node_loses_no_eigenvalue() -> None:
     assert since and max(since) >= gang.checkpoint_step
     assert np.allclose(result.log(), kaufman(width)[:2], 0, 1e-12)
     assert_within_caps(watch)
+
+
+def assert_are_eigenvectors(result: harrow.Result, matrix: np.ndarray) -> None:
+    """The matrix has the axes before and after."""
+    assert result.vectors is not None
+    vectors = result.vectors.value.reshape(len(result), -1)
+    assert np.allclose(vectors @ matrix, result.value[:, None] * vectors, 0, 1e-12 * abs(result[0]))
+    assert np.allclose(np.linalg.norm(vectors, axis=1), 1, 0, 1e-14)
+    assert np.allclose(vectors.real.max(1), abs(vectors).max(1), 0, 1e-14)
+
+
+@pytest.mark.parametrize("gang_size", [None, 3])
+@pytest.mark.parametrize("phase", [0, 1j])
+def test_eigenvectors_of_a_row_that_is_not_hermitian(
+    client: harrow.Client, gang_size: int | None, phase: complex
+) -> None:
+    random = np.random.default_rng(gang_size or 0)
+    sizes = (2, 3, 1, 11, 4, 2)
+    shapes = [(size, 2, size, 2) for size in sizes]
+    sites = [random.normal(size=one) + phase * random.normal(size=one) for one in shapes]
+    options: dict[str, Any] = {"client": client, "gang_size": gang_size} if gang_size else {}
+    result = ring(sites).eigenvalues(4, vectors=True, tolerance=1e-9, **options)
+    assert result.vectors is not None and result.vectors.shape == (4, *sizes)
+    assert_are_eigenvectors(result, matrix_of(sites))
+
+
+def test_the_leading_vector_of_a_blocked_row_gives_its_eigenvalue() -> None:
+    width, row = 19, ising(19)
+    result = row.eigenvalues(1, vectors=True)
+    assert result.vectors is not None
+    vector = result.vectors[0].value
+    assert vector.real.min() > 0 and not vector.imag.any()
+    start = harrow.network.as_network([vector.real], [[("a", k) for k in range(width)]], None)
+    z = row.powers(start, [np.array([1.0, 0.3])] * width, [0, 1])
+    assert float((z[1] / z[0]).log().real) == pytest.approx(kaufman(width)[0], abs=1e-11)
+
+
+def test_a_multiplet_gives_its_vectors_only_if_it_is_whole() -> None:
+    matrix = similar_to(np.diag([4, 3, 3, 3, *np.linspace(-1, 1, 96)]))
+    whole = of_matrix(matrix, 4, vectors=True)
+    assert_are_eigenvectors(whole, matrix)
+    assert whole.vectors is not None
+    assert np.allclose(whole.vectors.value @ whole.vectors.value.T, np.eye(4), 0, 1e-12)
+    cut = of_matrix(matrix, 3, vectors=True)
+    assert cut.vectors is not None and np.allclose(cut.value, [4, 3, 3])
+    assert np.allclose(cut.vectors[0].value, whole.vectors[0].value, 0, 1e-12)
+    with pytest.raises(harrow.Inexact, match="copies"):
+        cut.vectors[1]
+
+
+@pytest.mark.parametrize("gap", [1e-3, 1e-6, 1e-9, 1e-11])
+@pytest.mark.parametrize("atol", [0, 1])
+def test_the_vector_of_a_close_pair_is_right_or_raises(gap: float, atol: float) -> None:
+    spectrum = np.array([1, 1 - gap, *np.linspace(-0.5, 0.5, 40)])
+    matrix = np.diag(spectrum)
+    matrix[0, 2:] = 0.25  # The first vector has known entries, and the second is a unit vector.
+    first = np.array([1, 0, *0.25 / (1 - spectrum[2:])])
+    vectors = of_matrix(matrix, 2, vectors=True, atol=atol).vectors
+    assert vectors is not None
+    for place, due in enumerate([first / np.linalg.norm(first), np.eye(42)[1]]):
+        with contextlib.suppress(*[harrow.Inexact] * (gap < 1e-3 or atol > 0)):
+            assert np.allclose(vectors[place].value, due, 0, 1e-10 * due.max())
+
+
+def test_vectors_that_no_result_holds_are_refused() -> None:
+    with pytest.raises(harrow.Refused, match="leave out `vectors`"):
+        ising(25).eigenvalues(2, vectors=True)
+
+
+def test_a_search_is_predicted_at_its_usual_products() -> None:
+    network, options = ising(16).search(3)
+    flops = harrow.plan(network, **options, verify=False).flops
+    assert 1 / 3 < flops / ising(16).eigenvalues(3, verify=False).stats.flops < 3

@@ -39,6 +39,7 @@ EVERY_OPTION = {
 SWEEP_OPTIONS = {
     **{"readings": [[1, 2], [2, 3]], "legend": [1.5], "eigenvalues": 2},
     **{"before": ["a"], "after": [1], "krylov_vectors": 20, "most_products": 500},
+    "vectors": True,
 }
 
 

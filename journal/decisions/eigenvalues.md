@@ -17,7 +17,7 @@ Only the last was built.
 | **Each slice is one product, and the basis is invariant values** | |
 
 Slices already repeat a list of operations, keep values between the repeats, and have a number in each checkpoint. So the scheduler, the store and the captures did not change. The executor leaves its loop when the search ends.
-The price is that the plan predicts `most_products`, about ten times too many, and that progress jumps to the end.
+The price is that the plan has to guess [how many it will make](#the-prediction).
 
 The product is an ordinary tree. It is laid out twice: once to learn which block modes its first phase wants, and again with those demanded of both ends. The basis has the layout in which the last phase leaves the product, so no pass only reorders.
 
@@ -94,6 +94,39 @@ It is the commit "Correct a search's overlaps by the measured skew of its basis"
 
 The small Schur forms are LAPACK's, from the OpenBLAS that is shipped already. A real form keeps a real row's vectors real.
 
+## A faster step
+
+With [the absorbing order](sweeps.md#why-steps-were-slow), and vector loads in place of pairs, three eigenvalues of the Ising row of width 22 take 7.2 s in one run, from 9.0 s. The order removes 12% of the flops.
+The wide loads took the two kernels from 57% of the engine's time to 53%. They wait for memory, at about 12 GB/s. A product takes 33 ms, from 36 ms on the same day, against 8.7 ms for a closed job's row, so **the aim of 1.3 is still missed for bond matrices.**
+The zigzag front that a closed job uses repeats only after two rows. So it would give the eigenvalues of T², whose signs one more product would have to find. That was not built, since the products are only a fifth of the search.
+
+## The prediction
+
+A plan counted `most_products`, and so predicted 19 to 42 times the real flops. It now counts 20 + 20k products.
+
+| row | k | predicted over real flops |
+|---|---|---|
+| Ising, width 18 | 1, 3, 8 | 1.17, 1.97, 1.22 |
+| AKLT, width 8 | 1, 5 | 1.22, 1.10 |
+| random real vertices, width 14 | 3 | 0.85 |
+
+The rule was fixed before these were measured. A run that outlasts it counts as half done, so that it does not keep the rank of a job that is about to end. The work that measures a gang's pace stays proportional to the products.
+
+## Eigenvectors
+
+Two runs can be compared only if they give the same basis of each eigenvalue's space.
+
+| option | why not |
+|---|---|
+| Make the largest entry positive | By symmetry, many entries are equally large, and roundings choose among them. It fixes nothing in a degenerate space. |
+| Compare residuals only | A small residual does not show that a vector is right, if another eigenvalue is close. |
+| The spectral projection of a fixed vector | It needs the left vectors too. |
+| **The orthogonal projections of fixed random vectors, by Gram-Schmidt** | |
+
+Each vector is then an ordinary output, which the runs' comparison checks. A multiplet that k cuts gives another subspace in each run, and so raises. The client turns the phase afterwards, when no comparison depends on it.
+A vector's error is its residual over its gap, so such a search goes on to a residual that is 64 times smaller, or to its floor. Both runs may stop at that floor, so a check also moves each vector by a last place of the scale over the gap.
+The AKLT recipe gives the entanglement levels of scipy's `eigsh`.
+
 ## Not built
 
-Eigenvectors need a rule for their phase and for a degenerate space, or two runs cannot be compared. Sectors of a symmetry would shrink the vectors, and widen the gaps.
+Sectors of a symmetry would shrink the vectors, and widen the gaps.

@@ -21,6 +21,7 @@ Flops for each run, over those of the norm as Harrow contracts it, in its real f
 | 12 × 5, D = 4, complex | 6.1 | |
 
 The aim is missed by up to 7% on the third. By time, all were within 18. The counter follows a snake along the longest side, so that the planner's sweep crosses it once.
+Two cures for the third failed. A counter that goes row by row without turning takes 19.8 and 20.2 norms, and four seconds of planning for flops alone find 29 and 42.
 Terms on two sites, for a specific heat, need a counter that also holds the open terms, and are refused.
 
 ## A few terms

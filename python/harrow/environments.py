@@ -17,6 +17,11 @@ _REMEDY_FOR_EIGENVALUES = (
     "an eigenvalue that is tiny or very sensitive needs an `atol` or a higher `tolerance`, and one "
     "that has no right digit may need more `krylov_vectors` or `most_products`"
 )
+_REMEDY_FOR_VECTORS = (
+    "an eigenvector needs its eigenvalue, and `k` must include all of that one's copies; if "
+    "another eigenvalue is close, raise `tolerance`"
+)
+_ROUNDING_OF_VECTORS = 2.0**-49  # Of their scaling here, relative to the largest entry.
 
 
 def element_type(summary: dict[str, Any]) -> np.dtype:
@@ -32,7 +37,12 @@ def read_environments(
     verdicts = words[sum(one.mantissa.nbytes for one in outputs) // 8 : -1 - words[-1]]
     verdicts, legend = verdicts[: len(outputs)], verdicts[len(outputs) :].view("<f8")
     if verdicts.size and value.shape:  # It lists eigenvalues, each of which follows by itself.
-        return _as_readings(environments, verdicts[1:], summary, _REMEDY_FOR_EIGENVALUES)
+        k, verdicts = value.size, verdicts[1:]
+        values = _as_readings(environments[:k], verdicts[:k], summary, _REMEDY_FOR_EIGENVALUES)
+        if not environments[k:]:
+            return values
+        verdicts = np.maximum(verdicts[:k], verdicts[k:])
+        return values._with(vectors=_as_vectors(environments[k:], verdicts, summary))
     if verdicts.size:
         readings = _as_readings([*environments, value], np.roll(verdicts, -1), summary)
         return Legend.read(legend).means(readings) if legend.size else readings
@@ -57,6 +67,26 @@ def _as_readings(
         entries, verdicts, verdicts > 0, [0], summary["assurance"], None, remedy
     )
     return result._with(stats=Stats(summary["stats"]), _atol=atol_of(summary))
+
+
+@quiet
+def _as_vectors(outputs: list[Result], verdicts: NDArray[Any], summary: dict[str, Any]) -> Result:
+    """Each has norm 1, and its largest entry is positive. An `atol` is for the eigenvalues."""
+    rows = np.array([one.mantissa for one in outputs]).reshape(len(outputs), -1)
+    peaks = np.take_along_axis(rows, np.abs(rows).argmax(1)[:, None], 1)
+    rows = rows / np.where(peaks == 0, 1, peaks)
+    norms = np.maximum(np.linalg.norm(rows, axis=1, keepdims=True), 1)
+    errors = np.array([[one.error_estimate] for one in outputs]) + _ROUNDING_OF_VECTORS
+    tolerance = math.inf if summary["tolerance"] is None else summary["tolerance"]
+    if summary["assurance"] != "unchecked":
+        verdicts = np.maximum(verdicts, ~(errors[:, 0] <= tolerance))
+    shape = (len(outputs), *outputs[0].shape)
+    entries = normalised(rows / norms, 0, np.log2(errors / norms))
+    failed = np.broadcast_to(verdicts[:, None] > 0, rows.shape).reshape(shape)
+    entries = entries.taken(lambda numbers: numbers.reshape(shape))
+    return with_own_verdicts(
+        entries, verdicts, failed, [0], summary["assurance"], None, _REMEDY_FOR_VECTORS
+    )
 
 
 def as_given(environments: list[Result], structure: Structure | None) -> tuple[Result, ...]:

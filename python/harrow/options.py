@@ -43,6 +43,7 @@ _PLANNER_OPTIONS = {
     "readings",
     "sliced_indices",
     "symmetry",
+    "vectors",
     "verify",
     "whole_tensors",
 }

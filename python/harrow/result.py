@@ -83,6 +83,8 @@ class Result(Numbers):
     labels: Labels | None
     #: With `environments=True`, by tensor: this value's derivative by it, not conjugated.
     environments: tuple["Result", ...] | None = None
+    #: Of eigenvalues with `vectors=True`. Entry i is the eigenvector of value i.
+    vectors: "Result | None" = None
 
     def __init__(
         self,

@@ -26,11 +26,12 @@ OutputAdder::OutputAdder(const Plan& plan, const ModesByIndex& modes_by_index,
       source_(inner_, value.modes) {}
 
 // Each chunk that the block reaches gets a term, with zeros for the elements of other blocks.
-void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
-                      RangeSum& sum) const {
-  const Bytes size = size_of(type);
+void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part, RangeSum& sum,
+                      bool imaginary) const {
+  const Bytes size = size_of(type), stride = size_of(layout_.element);
+  HARROW_CHECK((imaginary ? 2 : 1) * size <= stride);
   const ArrayMap::Place start = slice_start_ + block_start_(block);
-  std::vector<std::byte> term(layout_.chunk_elements * size);
+  std::vector<std::byte> term(layout_.chunk_bytes());
   std::optional<std::uint64_t> chunk;
   const auto add_term = [&] {
     if (chunk) sum.add(first_chunk_ + *chunk, {term.data(), part.magnitude});
@@ -44,7 +45,7 @@ void OutputAdder::add(std::uint64_t block, ElementType type, const Part& part,
     if (chunk != offset / layout_.chunk_elements) add_term();
     chunk = offset / layout_.chunk_elements;
     std::copy_n(part.data + source_(number) * size, size,
-                &term[offset % layout_.chunk_elements * size]);
+                &term[offset % layout_.chunk_elements * stride + (imaginary ? size : 0)]);
   }
   add_term();
 }

@@ -25,7 +25,9 @@ class OutputAdder {
   OutputAdder(const Plan& plan, const ModesByIndex& modes_by_index, const SumLayout& layout,
               std::size_t output, const Value& value, std::uint64_t slice);
 
-  void add(std::uint64_t block, ElementType type, const Part& part, RangeSum& sum) const;
+  // Real numbers for a complex sum are its real parts, unless they are said to be `imaginary`.
+  void add(std::uint64_t block, ElementType type, const Part& part, RangeSum& sum,
+           bool imaginary = false) const;
 
  private:
   const SumLayout& layout_;

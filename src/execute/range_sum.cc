@@ -30,7 +30,8 @@ void lay_out_environments(const Plan& plan, SumLayout& layout) {
   layout.chunk_elements = std::min<double>(elements / environments.size(), kSumChunkElements);
   if (plan.program.krylov) {
     layout.element = ElementType::kComplex128;  // A real row has complex eigenvalues too.
-    layout.chunk_elements = environments.size();
+    layout.chunk_elements =
+        std::max<std::uint64_t>(layout.chunk_elements, plan.program.krylov->eigenvalues);
   }
   layout.output_starts = {0, 1};
   for (const Indices& axes : environments) {

@@ -22,7 +22,9 @@ std::vector<WideFactor> inverse_factors_of_readings(const Plan& plan, std::uint3
   if (!program.krylov) return sweep::products_by_output(program.readings, WideFactor(), undo);
   WideFactor of_row;
   for (std::size_t leaf = 0; leaf < plan.network.inputs.size(); ++leaf) undo(of_row, leaf);
-  return std::vector(outputs, of_row);
+  std::vector factors(1 + program.krylov->eigenvalues, of_row);
+  factors.resize(outputs);
+  return factors;
 }
 
 }  // namespace harrow

@@ -8,7 +8,7 @@
 namespace harrow {
 
 // By output: what to multiply a run's reading by, to undo the factors on the leaves that it
-// contains. An eigenvalue contains each leaf once.
+// contains. An eigenvalue contains each leaf once, and an eigenvector none.
 std::vector<WideFactor> inverse_factors_of_readings(const Plan& plan, std::uint32_t run);
 
 }  // namespace harrow

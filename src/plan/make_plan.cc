@@ -602,10 +602,12 @@ class Planner {
 Plan make_plan(const Network& network, const ClusterProfile& profile, const PlanOptions& options,
                std::stop_token stop) {
   check_request(network, profile, options);
-  if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
-  if (options.krylov) return krylov::plan_krylov(network, profile, options, stop);
-  Planner planner(network, profile, options, stop);
-  Plan plan = options.symmetry ? planner.plan_with_symmetry() : planner.plan();
+  Plan plan = [&] {
+    if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
+    if (options.krylov) return krylov::plan_krylov(network, profile, options, stop);
+    Planner planner(network, profile, options, stop);
+    return options.symmetry ? planner.plan_with_symmetry() : planner.plan();
+  }();
   layout::order_pieces(plan.program);
   return plan;
 }
@@ -637,12 +639,12 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
 void retime(Plan& plan, const ClusterProfile& profile) {
   const CostModel model(plan.program, profile);
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
-  layout::predict_times(plan, model, profile, plan.slices);
+  layout::predict_times(plan, model, profile, plan.usual_slices());
   if (plan.checks.first_runs > 1) {
     // With gangs to spare, the checks run beside the answer. Otherwise the same gangs do them
     // after the answer, their invariant operations included.
     const Prediction once = plan.prediction;
-    const double runs = plan.checks.first_runs, slices = runs * plan.slices;
+    const double runs = plan.checks.first_runs, slices = runs * plan.usual_slices();
     if (layout::count_gangs(profile, plan.gang_size, slices) == slices) {
       layout::predict_times(plan, model, profile, slices);
     } else {

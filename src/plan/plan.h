@@ -149,6 +149,10 @@ struct Plan {
   // Those are whole samples, or else slices.
   bool has_whole_samples() const { return sampling && !sampling->spread; }
   std::uint64_t units() const;
+  // That a run is expected to make. A search for eigenvalues usually ends long before its last.
+  std::uint64_t usual_slices() const {
+    return program.krylov ? program.krylov->usual_products() : slices;
+  }
   std::uint64_t units_per_task() const;
   std::uint64_t tasks_per_run() const { return divide_up(units(), units_per_task()); }
   SliceRange units_of(std::uint64_t task) const;  // Slices are counted within their sample.

@@ -2,6 +2,7 @@
 // runs on a gang of any size that has the memory. See docs/engine.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -230,6 +231,10 @@ struct Krylov {
   std::uint32_t eigenvalues = 1;
   std::uint32_t vectors = 0;  // That the basis has, besides the next one. 0: the planner chooses.
   std::uint32_t most_products = 0;  // Likewise.
+  bool gives_vectors = false;
+
+  // A guess from physical rows, since nothing tells beforehand: journal/decisions/eigenvalues.md.
+  std::uint32_t usual_products() const { return std::min(most_products, 20 + 20 * eigenvalues); }
 };
 
 struct Program {

@@ -23,8 +23,9 @@ WorkScale::WorkScale(const Plan& plan) : program_(plan.program), milestones_(1) 
   }
   invariant_seconds_ = before(program_.invariant_operations).seconds;
   slice_seconds_ = all.seconds - invariant_seconds_;
-  total_seconds_ = std::max(invariant_seconds_ + plan.units() * slice_seconds_,
-                            std::numeric_limits<double>::min());
+  const std::uint64_t units = program_.krylov ? plan.usual_slices() : plan.units();
+  total_seconds_ =
+      std::max(invariant_seconds_ + units * slice_seconds_, std::numeric_limits<double>::min());
 }
 
 double WorkScale::of(std::size_t begin, std::size_t end) const {

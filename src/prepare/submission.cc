@@ -156,6 +156,8 @@ void set_plan_option(PlanRequest& plan, const Option& option) {
     plan.eigenvalues = option.integer<std::uint32_t>(1);
   } else if (option.name == "krylov_vectors") {
     plan.krylov_vectors = option.integer<std::uint32_t>(1);
+  } else if (option.name == "vectors") {
+    plan.vectors = option.flag();
   } else if (option.name == "most_products") {
     plan.most_products = option.integer<std::uint32_t>(1);
   } else if (option.name == "before") {
@@ -266,8 +268,11 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
   if (request.asks_for_eigenvalues()) {
     if (!request.eigenvalues) throw Refused("the option eigenvalues must say how many are wanted");
     options.krylov = {indices_named(network, request.before, "in `before`"),
-                      indices_named(network, request.after, "in `after`"), *request.eigenvalues,
-                      request.krylov_vectors.value_or(0), request.most_products.value_or(0)};
+                      indices_named(network, request.after, "in `after`"),
+                      *request.eigenvalues,
+                      request.krylov_vectors.value_or(0),
+                      request.most_products.value_or(0),
+                      request.vectors};
   }
   if (request.environments) {
     options.environments = network.inputs;
@@ -312,6 +317,7 @@ std::string format_submission(const Submission& submission) {
     options.update({{"eigenvalues", or_null(plan.eigenvalues)},
                     {"krylov_vectors", or_null(plan.krylov_vectors)},
                     {"most_products", or_null(plan.most_products)},
+                    {"vectors", plan.vectors},
                     {"before", plan.before},
                     {"after", plan.after}});
   }

@@ -37,9 +37,11 @@ struct PlanRequest {
   // They make the network a row, whose largest eigenvalues are wanted. See Krylov for each.
   std::optional<std::uint32_t> eigenvalues, krylov_vectors, most_products;
   std::vector<std::string> before, after;
+  bool vectors = false;
 
   bool asks_for_eigenvalues() const {
-    return eigenvalues || krylov_vectors || most_products || !before.empty() || !after.empty();
+    return eigenvalues || krylov_vectors || most_products || vectors || !before.empty() ||
+           !after.empty();
   }
   // Either kind runs its network as it was given: see prepare_sweep.h.
   bool is_sweep() const { return !readings.empty() || !legend.empty() || asks_for_eigenvalues(); }

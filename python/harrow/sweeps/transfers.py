@@ -69,7 +69,8 @@ class Transfer:
 
         They are complex numbers, also for a real row. The options are those of `contract`, with
         `krylov_vectors` and `most_products`. Each entry has its own exponent and error, and raises
-        Inexact by itself. See docs/eigenvalues.md.
+        Inexact by itself. With `vectors=True`, the result's `.vectors[i]` is the eigenvector of
+        entry i, with an axis for each bond. See docs/eigenvalues.md.
         """
         options["client"] = client
         check_job_keywords("eigenvalues", options)

@@ -92,6 +92,7 @@ void add_plan_request(CLI::App& flags, PlanRequest& request) {
       "--after",
       [&request](const std::string& text) { request.after = parse_labels("after", text); },
       "The labels that it hands on, in the same order");
+  flags.add_flag("--vectors", request.vectors, "Give the eigenvectors too");
   add_positive(flags, "--krylov-vectors", request.krylov_vectors,
                "How many vectors the search for eigenvalues holds");
   add_positive(flags, "--most-products", request.most_products,

@@ -151,6 +151,16 @@ Basis::Remainder Basis::subtract(std::uint32_t vector, std::span<const Complex> 
   return left;
 }
 
+void Basis::combine(std::uint32_t vector, std::span<const Complex> multiples) {
+  HARROW_CHECK(multiples.size() <= vector);
+  make_writable(vector);
+  pass(std::span(vectors_).first(vector + 1), 0, [&](const Tile& tile) {
+    std::fill_n(tile.starts[vector], tile.size, 0);
+    add_multiples(is_real_, multiples, tile.starts.data(), 0, {tile.starts[vector], tile.size});
+  });
+  count_flops(static_cast<double>(multiples.size()));
+}
+
 void Basis::rotate(const Rotation& rotation) {
   const Matrix& matrix = rotation.matrix;
   if (matrix.rows == 0) return;

@@ -31,6 +31,13 @@ class Basis {
   // Takes the earlier vectors out of this one, and normalises what remains.
   Remainder orthogonalise(std::uint32_t vector);
 
+  // Of this vector with each earlier one.
+  std::vector<Complex> overlaps(std::uint32_t vector) {
+    return subtract(vector, {}, true).overlaps;
+  }
+  // Makes this vector the sum of those multiples of the first ones. A real basis takes real parts.
+  void combine(std::uint32_t vector, std::span<const Complex> multiples);
+
   void rotate(const Rotation& rotation);
 
   // Those of this member's pieces of a value like the vectors.

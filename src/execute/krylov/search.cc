@@ -17,7 +17,8 @@ using Places = std::vector<std::uint32_t>;
 // Shares of the tolerance. A check must agree with the answer 1,024 times better than that. Its own
 // residual is smaller again, so that the two cannot share an error.
 constexpr double kResidualOfAnswer = 0x1p-14, kResidualOfCheck = 0x1p-18;
-constexpr double kTie = 0x1p-6;  // Moduli that differ by less count as equal.
+constexpr double kResidualForVectors = 0x1p-6;  // A vector's error is its residual over its gap.
+constexpr double kTie = 0x1p-6;                 // Moduli that differ by less count as equal.
 constexpr double kLoosestTolerance = 1e-4;
 // Shares of the scale, below which roundings decide.
 constexpr double kLeastResidual = 0x1p-50, kLeastTie = 0x1p-48;
@@ -43,12 +44,9 @@ double tolerance_of(const Goal& goal) {
   return std::min(goal.tolerance, kLoosestTolerance);
 }
 
-double tie_at(double modulus, const Goal& goal, double scale) {
-  return std::max({kTie * tolerance_of(goal) * modulus, kLeastTie * scale, 0x1p-500});
-}
-
 double residual_at(double modulus, const Goal& goal, double scale) {
-  const double share = goal.is_check ? kResidualOfCheck : kResidualOfAnswer;
+  const double share = (goal.is_check ? kResidualOfCheck : kResidualOfAnswer) *
+                       (goal.gives_vectors ? kResidualForVectors : 1);
   return std::max(share * tolerance_of(goal) * modulus, kLeastResidual * scale);
 }
 
@@ -229,6 +227,10 @@ class Step {
 };
 
 }  // namespace
+
+double tie_at(double modulus, const Goal& goal, double scale) {
+  return std::max({kTie * tolerance_of(goal) * modulus, kLeastTie * scale, 0x1p-500});
+}
 
 void Search::start(double norm) {
   HARROW_CHECK(needs_start && size == locked);

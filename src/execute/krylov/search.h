@@ -27,8 +27,11 @@ struct Goal {
   std::uint64_t dimension = 0;
   bool is_real = false;
   double tolerance = 0;
-  bool is_check = false;
+  bool is_check = false, gives_vectors = false;
 };
+
+// Eigenvalues of about this modulus count as equal if they differ by less.
+double tie_at(double modulus, const Goal& goal, double scale);
 
 // A change of the basis: from `first` on, it becomes its old vectors times the matrix.
 struct Rotation {

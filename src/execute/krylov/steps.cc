@@ -6,7 +6,10 @@
 
 #include "base/codec.h"
 #include "execute/accuracy/verdict.h"
+#include "execute/environments.h"
 #include "execute/krylov/basis.h"
+#include "execute/krylov/eigenvectors.h"
+#include "execute/operations/collect.h"
 #include "execute/transfers.h"
 #include "plan/krylov/product.h"
 #include "plan/liveness.h"
@@ -103,7 +106,8 @@ Goal goal_of(const Context& context, const KrylovStep& step) {
           .dimension = whole_elements(context.program.values[step.vector]),
           .is_real = is_real(context.program.element),
           .tolerance = context.plan.checks.goal.tolerance,
-          .is_check = thread_dither().checks()};
+          .is_check = thread_dither().checks(),
+          .gives_vectors = row.gives_vectors};
 }
 
 void take(Context& context, const KrylovStep& step) {
@@ -140,17 +144,71 @@ std::pair<Complex, double> with_noise(const State& state, std::uint32_t place, d
   return {search.values[place] + move, std::min(std::max(doubt, state.noise), kLargestNoise)};
 }
 
-void add_output(RangeSum& sum, std::uint64_t chunk, const State& state,
+void add_output(const SumLayout& layout, RangeSum& sum, std::size_t output, const State& state,
                 std::vector<Complex> elements, double noise) {
   Extent extent;
   for (const Complex element : elements) extent.include(Extent::of(element));
-  elements.resize(state.search.values.size());
+  elements.resize(layout.chunk_elements);
   Part part{reinterpret_cast<std::byte*>(elements.data()),
             {.exp2 = state.exp2.value_or(0),
              .noise = noise,
              .amplification = state.is_amplified ? UINT32_MAX : 0}};
   set_extent(part.magnitude, extent, 1);
-  sum.add(chunk, part);
+  sum.add(layout.output_starts[output], part);
+}
+
+// The next vector is no longer needed, and so holds each guide in turn.
+std::vector<Eigenvector> find_vectors(Context& context, const KrylovStep& step, const State& state,
+                                      std::uint32_t spare) {
+  const Goal goal = goal_of(context, step);
+  Basis basis(context, step);
+  Matrix guides{spare, goal.eigenvalues};
+  for (std::uint32_t j = 0; j < guides.columns; ++j) {
+    basis.draw(spare, Dither().at(j).seed);
+    guides.put(0, j, {spare, 1, basis.overlaps(spare)});
+  }
+  return of_rank_0(context, context.rank == 0 ? eigenvectors_of(state.search, goal, guides)
+                                              : std::vector<Eigenvector>());
+}
+
+// A check moves each by its doubt. One that was not found is random, and so confirms nothing. A
+// real basis gives the real part and then any imaginary part.
+void collect_vectors(Context& context, const KrylovStep& step, const State& state,
+                     const SumLayout& layout, RangeSum* sum) {
+  const std::uint32_t spare = of_rank_0(context, state.search.size);
+  std::vector<Eigenvector> vectors = find_vectors(context, step, state, spare);
+  Basis basis(context, step);
+  context.values.begin_operation(context.program.operations.size() - 1);  // It may have resumed.
+  for (std::size_t output = 1 + vectors.size(); auto& [multiples, doubt] : vectors) {
+    const DitherScope of_output(output);
+    const OutputAdder adder(context.plan, context.modes_by_index, layout, output++,
+                            context.program.values[step.vector], 0);
+    const auto collect = [&, doubt = doubt](bool is_imaginary) {
+      basis.copy_to(step.vector, spare);
+      pass_through_rank_0(context, step.vector, [&](std::uint64_t block, Part part) {
+        part.magnitude.noise =
+            std::max<double>(part.magnitude.noise, doubt * part.magnitude.largest);
+        part.magnitude.amplification = state.is_amplified ? UINT32_MAX : 0;
+        const DitherScope of_block(2 * block + is_imaginary);
+        adder.add(block, context.values.element(), part, *sum, is_imaginary);
+      });
+    };
+    if (multiples.empty()) {
+      basis.draw(spare, thread_dither().at(context.plan.checks.seed).seed);
+      collect(false);
+      continue;
+    }
+    const double move = thread_dither().seed % 2 == 0 ? doubt : -doubt;
+    for (Complex& multiple : multiples) multiple *= thread_dither().checks() ? 1 + move : 1;
+    basis.combine(spare, multiples);
+    collect(false);
+    if (!is_real(context.values.element())) continue;
+    if (std::ranges::all_of(multiples, [](Complex one) { return one.imag() == 0; })) continue;
+    for (Complex& multiple : multiples) multiple = multiple.imag();
+    basis.combine(spare, multiples);
+    collect(true);
+  }
+  take_underflow_flag();
 }
 
 }  // namespace
@@ -167,8 +225,10 @@ void execute_step(Context& context, const KrylovStep& step) {
 bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* sum) {
   const auto& step = std::get<KrylovStep>(context.program.operations.back().action);
   if (*context.values.replicated(step.finished).data == std::byte()) return false;
-  if (!sum) return true;
   const State state = read_state(context, step);
+  if (context.program.krylov.value().gives_vectors)
+    collect_vectors(context, step, state, layout, sum);
+  if (!sum) return true;
   std::vector<Complex> all;
   double most_noise = 0;
   const std::vector<double> rises =
@@ -177,11 +237,11 @@ bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* su
   const std::vector<double> widths = state.search.widths(goal_of(context, step), atol);
   for (std::uint32_t place = 0; place < state.search.values.size(); ++place) {
     const auto [value, noise] = with_noise(state, place, std::max(rises[place], widths[place]));
-    add_output(*sum, layout.output_starts[place + 1], state, {value}, noise);
+    add_output(layout, *sum, place + 1, state, {value}, noise);
     all.push_back(value);
     most_noise = std::max(most_noise, noise);
   }
-  add_output(*sum, 0, state, all, most_noise);
+  add_output(layout, *sum, 0, state, all, most_noise);
   return true;
 }
 

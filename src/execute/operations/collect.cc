@@ -37,28 +37,45 @@ std::vector<Part> fetch_block(Context& context, Share& share, std::uint64_t bloc
   return parts;
 }
 
+// With one exponent, in the workspace unless it is a single piece.
+Part fetch_whole_block(Context& context, Share& share, std::uint64_t block, Rank owner) {
+  std::vector<Part> parts = fetch_block(context, share, block, owner);
+  if (parts.size() == 1) return parts.front();
+  for (std::byte* place = context.values.workspace().data(); Part & part : parts) {
+    if (part.data != place) std::copy_n(std::exchange(part.data, place), share.piece_bytes, place);
+    place += share.piece_bytes;
+  }
+  return {parts.front().data, unify(context.values.element(), parts, share.piece_elements)};
+}
+
 void collect_output(Context& context, const SumLayout& layout, std::size_t output, ValueId id,
                     std::uint64_t slice, RangeSum* sum) {
+  std::optional<OutputAdder> adder;
+  if (sum)
+    adder.emplace(context.plan, context.modes_by_index, layout, output, context.program.values[id],
+                  slice);
+  pass_through_rank_0(context, id, [&](std::uint64_t block, const Part& part) {
+    const DitherScope of_block(thread_dither().at(slice).at(block));
+    adder.value().add(block, context.values.element(), part, *sum);
+  });
+}
+
+}  // namespace
+
+void pass_through_rank_0(Context& context, ValueId id,
+                         const std::function<void(std::uint64_t, const Part&)>& take) {
   const Value& value = context.program.values[id];
   Values& values = context.values;
-  if (!sum) {
-    if (value.blocked()) send_blocks(context, values.share(id));
-    return values.release(id);
-  }
-  const OutputAdder adder(context.plan, context.modes_by_index, layout, output, value, slice);
+  if (context.rank != 0 && value.blocked()) send_blocks(context, values.share(id));
   const std::uint64_t blocks = volume(value.block_modes);
-  for (std::uint64_t block = 0; block < blocks; ++block) {
+  for (std::uint64_t block = 0; context.rank == 0 && block < blocks; ++block) {
     const Rank owner = context.block_map.owner(block, blocks);
-    const Part part = value.blocked() ? fetch_block(context, values.share(id), block, owner).front()
-                                      : values.replicated(id);
-    const DitherScope of_block(thread_dither().at(slice).at(block));
-    adder.add(block, values.element(), part, *sum);
+    take(block, value.blocked() ? fetch_whole_block(context, values.share(id), block, owner)
+                                : values.replicated(id));
     context.supervisor.check_alive();
   }
   values.release(id);
 }
-
-}  // namespace
 
 // A chunk at a time, so that a dismissed member is soon free for its next gang, even on a slow
 // disk.

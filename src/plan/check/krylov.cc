@@ -85,7 +85,7 @@ void check_krylov(const Plan& plan) {
               plan.complex_result == ComplexResult::kNone &&
               plan.checks.assurance != Assurance::kBounded,
           "a search has samples, sectors, readings, another form or a bound");
-  require(program.environments == std::vector<Indices>(row.eigenvalues) &&
+  require(program.environments == krylov::further_outputs(row) &&
               count_elements(plan.network, plan.network.output) == row.eigenvalues,
           "a search's outputs are not its eigenvalues");
 

@@ -6,6 +6,7 @@
 #include "plan/krylov/product.h"
 #include "plan/layout/gang_size.h"
 #include "plan/layout/lay_out.h"
+#include "plan/sweep/absorbing.h"
 
 namespace harrow::krylov {
 namespace {
@@ -43,7 +44,7 @@ Plan repeated(Plan plan, const Network& row, const ClusterProfile& profile, bool
   plan.network.inputs.pop_back();
   plan.network.output = row.output;
   plan.slices = plan.slices_per_range = plan.program.krylov.value().most_products;
-  const auto products = static_cast<double>(plan.slices);
+  const auto products = static_cast<double>(plan.usual_slices());
   const CostModel model(plan.program, profile);
   if (!is_gang_fixed)
     plan.gang_size = layout::best_gang_size(model, profile, plan.min_nodes, products);
@@ -83,8 +84,8 @@ Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions 
   std::erase_if(bases, [&](std::uint32_t vectors) { return held(vectors) > room; });
 
   const Deadline deadline(options.ceiling, stop);
-  const std::vector<SsaPath> orders =
-      orders_of(product_network(row, krylov), profile, options, stop);
+  std::vector<SsaPath> orders = orders_of(product_network(row, krylov), profile, options, stop);
+  orders.push_back(sweep::absorbing_path(product_network(row, krylov), row.inputs.size()));
   const Network own = with_own_indices(row, krylov), product = product_network(own, krylov);
   std::optional<Shortfall> least_short;
   std::optional<Plan> leanest;

@@ -5,8 +5,7 @@
 
 namespace harrow::krylov {
 
-// What make_plan() does if the options have `krylov`. It predicts the most products that the search
-// may make, since nothing tells how many it will.
+// What make_plan() does if the options have `krylov`. It predicts the usual number of products.
 Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions options,
                  const std::stop_token& stop);
 

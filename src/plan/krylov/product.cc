@@ -76,13 +76,13 @@ void add_steps(Program& program, const layout::Problem& problem) {
   program.operations.insert(program.operations.begin(), {Operation{begin}, Operation{give}});
   program.operations.push_back({take});
   program.invariant_operations = 1;
-  program.environments.resize(problem.krylov.value().eigenvalues);
+  program.environments = further_outputs(problem.krylov.value());
 }
 
 }  // namespace
 
 void check_row(const Network& row, const Krylov& krylov) {
-  const auto& [before, after, eigenvalues, vectors, most_products] = krylov;
+  const auto& [before, after, eigenvalues, vectors, most_products, gives_vectors] = krylov;
   std::set<IndexId> bonds(before.begin(), before.end());
   bonds.insert(after.begin(), after.end());
   if (before.empty() || before.size() != after.size() || bonds.size() != 2 * before.size() ||
@@ -104,6 +104,19 @@ void check_row(const Network& row, const Krylov& krylov) {
   }
   if (most_products < 2 || most_products > kMostProducts)
     throw Refused("most_products must be from 2 to {}, and not {}", kMostProducts, most_products);
+  const double elements = eigenvalues * count_elements(row, after);
+  if (gives_vectors && elements > kMostVectorElements) {
+    throw Refused(
+        "the eigenvectors have {:.0f} elements in all, but a result holds at most {:.0f}; ask for "
+        "fewer, or leave out `vectors`",
+        elements, kMostVectorElements);
+  }
+}
+
+std::vector<Indices> further_outputs(const Krylov& krylov) {
+  std::vector<Indices> outputs(krylov.eigenvalues);
+  if (krylov.gives_vectors) outputs.insert(outputs.end(), krylov.eigenvalues, krylov.after);
+  return outputs;
 }
 
 Bytes state_bytes(const Krylov& krylov) {

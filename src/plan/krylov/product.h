@@ -11,7 +11,7 @@
 // of the product, and so has one more leaf.
 //
 // The job's first output lists the eigenvalues. Each is also an output by itself, so that it has
-// its own exponent and verdict.
+// its own exponent and verdict. Any eigenvectors follow.
 #pragma once
 
 #include "plan/cost/gang_rates.h"
@@ -21,7 +21,8 @@
 namespace harrow::krylov {
 
 inline constexpr std::uint32_t kMostEigenvalues = 32, kMostVectors = 96, kMostProducts = 20'000;
-inline constexpr double kUsualProducts = 200;
+// Of all the eigenvectors. One member adds them up, and every checkpoint has room for them.
+inline constexpr double kMostVectorElements = 1 << 25;
 
 // Each eigenvalue of a real row may take two vectors, and the search needs room beside those.
 constexpr std::uint32_t least_vectors(std::uint32_t eigenvalues) {
@@ -30,6 +31,9 @@ constexpr std::uint32_t least_vectors(std::uint32_t eigenvalues) {
 
 // Throws Refused unless the bonds pair up, and all three counts are within their limits.
 void check_row(const Network& row, const Krylov& krylov);
+
+// The axes of the outputs after the first.
+std::vector<Indices> further_outputs(const Krylov& krylov);
 
 // The most that the state takes: a small matrix, a root for each product, and some numbers.
 Bytes state_bytes(const Krylov& krylov);

@@ -86,10 +86,11 @@ void predict_all(Plan& plan, const CostModel& model, const ClusterProfile& profi
   const double gangs = count_gangs(profile, plan.gang_size, plan.slices);
   Prediction& prediction = plan.prediction;
   prediction.exchanges = cost.slice.exchanges;
-  prediction.bytes_sent = gangs * cost.invariant.bytes_sent + plan.slices * cost.slice.bytes_sent;
+  prediction.bytes_sent =
+      gangs * cost.invariant.bytes_sent + plan.usual_slices() * cost.slice.bytes_sent;
   prediction.peak_node_bytes = bound_memory(program, plan.gang_size).total();
   prediction.checkpoint_bytes = resuming.largest_checkpoint();
-  predict_times(plan, model, profile, plan.slices);
+  predict_times(plan, model, profile, plan.usual_slices());
 }
 
 }  // namespace harrow::layout

@@ -132,7 +132,7 @@ class Search {
                   : wants_environments() ? backward::kWidestTensorsHeld
                                          : 1);
     const ElementType element = problem_.network.element;
-    const double repeats = problem_.krylov ? krylov::kUsualProducts : 1;
+    const double repeats = problem_.krylov ? problem_.krylov->usual_products() : 1;
     const double work =
         repeats * GangRates(problem_.profile, element, 1)
                       .arithmetic(time_per_multiply_add(element) * root.multiply_adds);

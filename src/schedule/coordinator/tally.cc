@@ -54,7 +54,9 @@ Headway Tally::done() const {
     Headway& most = invariants_done[run];
     most.steps = std::clamp(own.steps, most.steps, invariants.steps);
     most.work = std::clamp(own.work, most.work, invariants.work);
-    count(std::fdim(own.steps, invariants.steps), std::fdim(own.work, invariants.work));
+    // Only a search for eigenvalues outlasts its run's work. It then counts as half done.
+    const double work = own.work > 1.01 ? 0.5 : own.work;
+    count(std::fdim(own.steps, invariants.steps), std::fdim(work, invariants.work));
   }
   for (const auto& [run, most] : invariants_done) count(most.steps, most.work);
   return total;
