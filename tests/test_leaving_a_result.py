@@ -446,6 +446,26 @@ def test_every_job_remembers_its_atol(kind, where):
     assert alarm.value.result.error_estimate > 1 and np.isfinite(alarm.value.result.value)
 
 
+TURN = np.linalg.qr(np.random.default_rng(0).normal(size=(4, 4)))[0]
+SOUND_MATRICES = {
+    "alone": lambda **options: harrow.contract([TURN, TURN], ["ij", "kj"], "ik", **options),
+    "beside a zero": lambda **options: harrow.contract(
+        [TURN, TURN, ROWS, np.full((2, 3), 0.3)], ["ij", "kj", "tx", "tx"], "itk", **options
+    )[:, 0],
+    "a sample": lambda **options: harrow.contract_many(
+        [np.stack([TURN] * 2), TURN], ["ij", "kj"], "ik", **options
+    )[1],
+}
+
+
+@pytest.mark.parametrize("kind", SOUND_MATRICES)
+def test_an_atol_brings_no_alarm_to_the_zeros_of_a_matrix_that_met_its_tolerance(kind):
+    matrix = SOUND_MATRICES[kind](atol=1e-11)
+    due = 1e6 * float(matrix[0, 0]) * np.eye(4)
+    assert np.dot(matrix, 1e6 * np.eye(4)) == pytest.approx(due, abs=1e-6)
+    assert np.linalg.eigvalsh(1e6 * matrix) == pytest.approx(np.diag(due))
+
+
 def test_also_if_it_is_picked_up_by_name(client):
     client.submit(*ONE_ZERO, atol=1e-9, name="accepted zero").result()
     zero = client.job("accepted zero").result()

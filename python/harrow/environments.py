@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .network import Labels, Structure
-from .problems import atol_of, precision_of, unless_inexact, with_own_verdicts
+from .problems import atol_of, precision_of, unless_inexact, with_own_axes, with_own_verdicts
 from .result import Result, Stats
 from .sweeps.means import Legend
 from .values.entries import normalised, quiet
@@ -66,7 +66,8 @@ def _as_readings(
     result = with_own_verdicts(
         entries, verdicts, verdicts > 0, [0], summary["assurance"], None, remedy
     )
-    return result._with(stats=Stats(summary["stats"]), _atol=atol_of(summary))
+    atol = with_own_axes(atol_of(summary), range(1, result.ndim))
+    return result._with(stats=Stats(summary["stats"]), _atol=atol)
 
 
 @quiet

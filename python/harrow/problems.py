@@ -1,7 +1,7 @@
 """Reads a job's result, with its verdicts on the problems that share it, such as a sweep's."""
 
 import math
-from collections.abc import Hashable
+from collections.abc import Hashable, Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -59,7 +59,8 @@ def checked_result(
         if found["inexact"]:
             entries, losses = _with_verdicts(summary, shared)
     result = Result._of(shared, entries, bool(found), summary["assurance"], labels)
-    result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol_of(summary))
+    atol = with_own_axes(atol_of(summary), shared.own_axes or ())
+    result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol)
     result = result._with(precision=precision_of(summary), _low_parts=low_parts)
     return result if found else unless_inexact(summary, result)
 
@@ -78,6 +79,10 @@ def atol_of(summary: dict[str, Any]) -> Atol | None:
 def as_atol(log2_atol: float, tolerance: float) -> Atol:
     """Arithmetic is in doubles, so it asks for no more than the default tolerance."""
     return Atol(log2_atol, math.log2(max(tolerance, 2**LOG2_TOLERANCE)))
+
+
+def with_own_axes(atol: Atol | None, own_axes: Iterable[int]) -> Atol | None:
+    return atol and replace(atol, own_axes=tuple(own_axes))
 
 
 def unless_inexact(summary: dict[str, Any], result: Result) -> Result:
@@ -135,7 +140,8 @@ def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, .
     """The same job's result, with its problems on the first axis, as its alarm then says."""
     entries = result._entries(select)
     sorted_ = of_problems(entries, result.assurance, labels)
-    sorted_ = sorted_._with(stats=result.stats, precision=result.precision, _atol=result._atol)
+    atol = with_own_axes(result._atol, range(1, sorted_.ndim))
+    sorted_ = sorted_._with(stats=result.stats, precision=result.precision, _atol=atol)
     if not (entries.doubts and result._losses):
         return sorted_
     failure = entries.doubts.failure

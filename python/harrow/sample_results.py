@@ -13,7 +13,7 @@ from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
-from .problems import CAUSES, atol_of, reason_of_loss, with_own_verdicts
+from .problems import CAUSES, atol_of, reason_of_loss, with_own_axes, with_own_verdicts
 from .result import Result, Stats
 from .values import plain_calls
 from .values.entries import Atol, normalised, quiet
@@ -107,14 +107,14 @@ class Results(Sequence[Result]):
         for sample in np.flatnonzero(self.inexact)[:1]:
             self[sample].log()  # It raises.
         axes = [0, *(axis + 1 for axis in self._axes)]
-        return _as_problems(self._records, axes, None)._with(_atol=self._atol)
+        return _as_problems(self._records, axes, None, self._atol)
 
     def _result_of(self, record: Any, name: str) -> Result:
         labels = self._structure.output if self._structure else None
         if self._axes:
-            whole = _as_problems(record, self._axes, labels)
+            whole = _as_problems(record, self._axes, labels, self._atol)
             stats = Stats(self.stats, runs=int(record["runs"].max()))
-            return self._proved(whole._with(stats=stats, _atol=self._atol))
+            return self._proved(whole._with(stats=stats))
 
         level, cause, is_wide, _, runs, value, *environments = record.item()
         assurance = _ASSURANCES[level]
@@ -173,7 +173,9 @@ def _output(fields: Any, assurance: str, stats: Stats, labels: Any) -> Result:
 
 
 @quiet
-def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Result:
+def _as_problems(
+    records: NDArray[np.void], axes: list[int], labels: Any, atol: Atol | None
+) -> Result:
     """The values as one tensor, in which the records' axes have these places."""
     values = records["0"]
     shape = values["mantissa"].shape
@@ -187,4 +189,5 @@ def _as_problems(records: NDArray[np.void], axes: list[int], labels: Any) -> Res
     assurance = _ASSURANCES[records["assurance"].min(initial=_STRONGEST)]
     verdicts = records["inexact"]
     result = with_own_verdicts(entries, verdicts, spread(verdicts > 0), axes, assurance, labels)
-    return result._with(precision=_PRECISIONS[records["wide"].max(initial=0)])
+    atol = with_own_axes(atol, (axis for axis in range(len(shape)) if axis not in axes))
+    return result._with(precision=_PRECISIONS[records["wide"].max(initial=0)], _atol=atol)

@@ -47,6 +47,7 @@ class Atol:
 
     log2_atol: float
     log2_tolerance: float
+    own_axes: tuple[int, ...] = ()  # If its result holds problems: the axes within one.
 
 
 @dataclass(frozen=True)

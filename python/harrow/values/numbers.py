@@ -12,8 +12,8 @@ from numpy.typing import NDArray
 
 from ..errors import Inexact
 from . import rule
-from .doubles import in_range
-from .entries import Atol, Entries, Mask, Selection, log2_of, normalised, quiet
+from .doubles import in_range, largest
+from .entries import Atol, Entries, Logs, Mask, Selection, log2_of, normalised, quiet
 from .low_parts import LowParts, fractions_of
 from .shared import Shared, in_doubles, lost_on, on_one_exponent
 from .text import LARGEST_HIDDEN_PART, array_text
@@ -24,6 +24,7 @@ _DEFAULT_FORMAT = ".6g"
 _TOO_FAR_APART = (
     "some entries are too far below the largest to share its exponent; index them first"
 )
+_CACHES = ("_withheld", "_log2_scales")  # A pickle leaves them out.
 
 
 @dataclass(frozen=True)
@@ -63,7 +64,7 @@ class Numbers:
         raise AttributeError(f"a result does not change, so its {name} cannot be set")
 
     def __getstate__(self) -> dict[str, Any]:
-        return {name: one for name, one in vars(self).items() if name != "_withheld"}
+        return {name: one for name, one in vars(self).items() if name not in _CACHES}
 
     @functools.cached_property
     def _shared(self) -> Shared:
@@ -76,7 +77,22 @@ class Numbers:
     def _operand(self, select: Selection = np.asarray) -> Entries:
         """The entries to calculate with."""
         entries = self._entries(select)
-        return rule.with_atol(entries, self._atol) if self._atol else entries
+        if not self._atol:
+            return entries
+        return rule.with_atol(entries, self._atol, select(self._log2_scales))
+
+    @functools.cached_property
+    @quiet
+    def _log2_scales(self) -> Logs:
+        """For each entry, the largest of its problem."""
+        assert self._atol
+        if not self._are_problems:
+            shared = self._shared
+            scale = log2_of(largest(shared.mantissa)) + shared.exp2
+            return np.broadcast_to(scale, shared.mantissa.shape)
+        sizes = self._entries().log2_sizes()
+        scales = sizes.max(self._atol.own_axes, keepdims=True, initial=-math.inf)
+        return np.broadcast_to(scales, sizes.shape)
 
     @functools.cached_property
     def _withheld(self) -> Mask | None:

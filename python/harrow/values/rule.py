@@ -97,10 +97,13 @@ def allowed(a: Entries) -> Logs:
 
 
 @quiet
-def with_atol(a: Entries, atol: Atol) -> Entries:
-    """A job's entries, with a doubt and its allowance for those that have passed only by `atol`."""
+def with_atol(a: Entries, atol: Atol, log2_scales: Logs) -> Entries:
+    """A job's entries, with a doubt and its allowance for those that have passed only by `atol`.
+
+    The tolerance is relative to the `log2_scales`: for each entry, the largest of its problem.
+    """
     most = atol.log2_atol + _LOG2_SLACK
-    needy = a.log2_errors > log2_of(a.mantissa) + atol.log2_tolerance
+    needy = a.log2_errors + a.exp2 > log2_scales + atol.log2_tolerance
     needy &= a.log2_errors + a.exp2 <= most
     if a.doubts:
         needy &= a.doubts.log2_errors == -math.inf
