@@ -48,7 +48,7 @@ The 22 small lattices of the physical night kept their flops and their number of
 | option | why not |
 |---|---|
 | Each end gets half of the weights, with no look at its entries | It served every state of the night. But if one end is an isometry divided by the weights, half of them leave a steep gauge, and a chain of 40 such sites still took three runs. |
-| Balance the ends, but halve a lone weight like any other | Built first: the middle column above. One steep step became two gentle ones, so the check saw less. Now a lone weight stays whole, unless both ends cancel it. |
+| Balance the ends, but halve a lone weight like any other | Built first: the middle column above. One steep step became two gentle ones, so the check saw less. Now a lone weight stays whole, unless both ends cancel it, and so does [a steep one beside gentler ones](../bugs/Z30-a-second-weight-halved-a-steep-one.md). |
 | Two or more sweeps of balancing | The counts' peaks went from 0.9 and 1.1 to 0.8 and 0.4. Each sweep reads all leaves again. |
 | Balance every bond, also without weights | Reasoned only. Repeated along a chain, it spreads one steep step over many gentle ones. It would also rewrite the leaves of nearly every job. |
 | Allow each step 3 bits in place of 1.5 | Reasoned only. Sectors that grow back in 13 to 20 steps would pass. |

@@ -190,13 +190,21 @@ class Gauge {
         const double lead = ours.bits[first.axis][value] - theirs.bits[second.axis][value];
         leads.push_back(std::isfinite(lead) ? lead : 0);
       }
-      // Halving a lone weight could turn one steep step into two gentle ones.
-      if (bond.weights.size() > 1 || (ours.cancels_weights && theirs.cancels_weights)) {
+      if (are_halves_steep(bond) || (ours.cancels_weights && theirs.cancels_weights)) {
         divide(bond, leads);
       } else {
         keep_whole(bond, std::accumulate(leads.begin(), leads.end(), 0.0));
       }
     }
+  }
+
+  // Whether each half is as steep as any of the weights, but for their rounding, as it is for two
+  // roots. Otherwise halving could turn one steep step into two gentle ones.
+  bool are_halves_steep(const Bond& bond) {
+    const Bits& half = at(bond.ends[0]);
+    return std::ranges::all_of(bond.weights, [&](const Weight& weight) {
+      return std::ranges::equal(half, weight.bits, [](int a, int b) { return a <= b + 1; });
+    });
   }
 
   // Shifts weight from equal halves to the end whose entries lead. Neither gets more than all.
@@ -211,12 +219,14 @@ class Gauge {
     }
   }
 
-  // The end that leads gets it. At a tie it stays where it was.
+  // The end that leads gets both halves. At a tie the weights stay where they were.
   void keep_whole(const Bond& bond, double lead) {
-    const Weight& weight = bond.weights.front();
-    at(bond.ends[0]) = lead > 0 ? weight.bits : Bits();
-    at(bond.ends[1]) = lead < 0 ? weight.bits : Bits();
-    if (lead == 0) at({weight.tensor, 0}).clear();
+    Bits whole = at(bond.ends[0]);
+    for (int& bits : whole) bits *= 2;
+    at(bond.ends[0]) = lead > 0 ? whole : Bits();
+    at(bond.ends[1]) = lead < 0 ? whole : Bits();
+    if (lead != 0) return;
+    for (const Weight& weight : bond.weights) at({weight.tensor, 0}).clear();
   }
 
   Peaks peaks_of(std::size_t tensor) {

@@ -116,6 +116,18 @@ TEST_F(Weighted, ALoneWeightIsHalvedOnlyBetweenEndsThatCancelIt) {
   EXPECT_EQ(found[5], plain);
 }
 
+TEST_F(Weighted, ASteepWeightIsNotHalvedForAnotherBesideIt) {
+  const Values plain(9, 1), leading{1, 1, 1, 1, 1, 1, 2, 2, 2};
+  add({0, 3}, plain);
+  add_diagonal(0, 1, {1, 1, 0x1p-40});
+  add_diagonal(1, 2, {1, 0x1p-40, 1});
+  add({2, 3}, leading);
+  const std::vector<Values> found = absorbed();
+  EXPECT_EQ(terms(found), terms(given_));
+  EXPECT_EQ(found[0], plain);
+  EXPECT_EQ(found[3][3], 0x1p-40);
+}
+
 TEST_F(Weighted, NothingMovesIfAnEntryWouldLoseDigits) {
   add({0, 2}, {1, 1, 1, 1, 1, 1, 1, 1, 1e-305});
   add_diagonal(0, 1, {1, 1, 1e-30});
