@@ -96,6 +96,20 @@ TEST(Dither, NoKernelDropsMoreThanAFewSmallTermsOfALongSum) {
   });
 }
 
+// Each length is the longest for its number of stretches. A term is half a last place at most, and
+// so is the total of a stretch: these are just below that.
+TEST(Dither, NoSumInStretchesDropsMoreThanFifteenLastPlaces) {
+  for_every_kernel([](const Kernel& kernel, ElementType type) {
+    for (const std::uint32_t terms : {31, 32, 60, 61, 87, 112, 256}) {
+      for (const double small : {0x1.fp-54, 0x1.fp-58}) {
+        const Entry left = [&](auto, auto k) { return phase_in(type) * (k == 0 ? 1 : small); };
+        for (const Precise sum : product(kernel, type, terms, left, [](auto, auto) { return 1; }))
+          ASSERT_LE(std::abs((sum.real() - 1) - (terms - 1) * small) * 0x1p52, 15.5) << terms;
+      }
+    }
+  });
+}
+
 // Care is slow, and one of many random columns is often lopsided by chance. Where care is taken,
 // the last bits are others.
 TEST(Dither, ALopsidedColumnOfAMatrixProductGetsCareAndDistantOnesDoNot) {

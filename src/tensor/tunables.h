@@ -111,6 +111,8 @@ inline constexpr std::uint64_t kLeastRowTermsForThree = 4, kMostRowTermsForThree
 // ratio keeps each term 2^7 last places of a sum of kMostTileExtent, so that a gauge of 1/64
 // changes how it rounds: see journal/bugs/N990-small-terms-round-one-way.md.
 inline constexpr std::size_t kPlainTerms = 16;
+// Or it adds them in stretches, such that no sum drops more numbers than one of 16 times 16 does.
+inline constexpr std::size_t kMostDropped = 2 * (kPlainTerms - 1);
 inline constexpr double kLopsided = 0x1p12, kLopsidedInChecks = 0x1p18;
 
 // A lifted sum (lift.h) runs between this and twice this many times too small. With less, it would

@@ -54,7 +54,8 @@ std::optional<int> room_in_check(ElementType type, const std::byte* elements, st
 Care::Care(ElementType type, const std::byte* elements, std::size_t columns, std::size_t terms,
            std::size_t stretches, const Dither& dither)
     : type_(type) {
-  if (dither.small_terms == SmallTerms::kIgnored || stretches > 1) return;
+  if (dither.small_terms == SmallTerms::kIgnored) return;
+  if (dither.role == Role::kAnswer && drops_few(terms, stretches)) return;
   if (lifts(dither, type)) {
     const std::optional<int> room = room_in_check(type, elements, columns, terms, dither);
     if (room) at_most_ = Summation::kLifted;

@@ -17,11 +17,18 @@ inline bool lifts(const Dither& dither, ElementType type) {
   return dither.role == Role::kDoubleCheck && simd(type).multiply_lifted != nullptr;
 }
 
-// The answer makes a long sum in stretches, and then needs no care, however lopsided its factors. A
-// check has no stretches: two totals could cancel to exactly zero.
-inline std::size_t stretches_of(std::size_t terms, Role role) {
-  const std::size_t stretches = divide_up(terms, kPlainTerms);
-  return role == Role::kAnswer && stretches <= kPlainTerms ? stretches : 1;
+// A large term may absorb the others of its own stretch, and the totals of the other stretches.
+constexpr bool drops_few(std::size_t terms, std::size_t stretches) {
+  return (divide_up(terms, stretches) - 1) + (stretches - 1) <= kMostDropped;
+}
+
+// The answer makes a long sum in the fewest stretches that drop few terms, and then needs no care,
+// however lopsided its factors. A check has no stretches: two totals could cancel to exactly zero.
+constexpr std::size_t stretches_of(std::size_t terms, Role role) {
+  for (std::size_t stretches = 1; role == Role::kAnswer && stretches <= kPlainTerms; ++stretches) {
+    if (drops_few(terms, stretches)) return stretches;
+  }
+  return 1;
 }
 
 enum class Summation : std::uint8_t { kPlain, kLifted, kCompensated };
