@@ -11,7 +11,7 @@ void add(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms, S
     const V sum = summation::add_without_bias(
         summation::read<V>(&sums[done], count) * Real(sum_scale.excess) * Real(sum_scale.most),
         summation::read<V>(terms + done, count) * Real(term_scale.excess) * Real(term_scale.most),
-        own, done / sizeof(Real));
+        own, summation::draw<V>(own, done / sizeof(Real)));
     if (count >= kNumbersIn<V>) {
       store(sum, &sums[done]);
     } else {
@@ -24,7 +24,7 @@ void add(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms, S
 // and does not itself underflow.
 template <class Real>
 HWY_INLINE Vector<Real> floor_noise(Real floor, const Dither& dither, std::uint64_t first) {
-  const Vector<Real> drawn = summation::draw<Vector<Real>>(dither, first) * Real(2);
+  const Vector<Real> drawn = summation::draw<Vector<Real>>(dither, first) * 0x1p53;
   return (drawn < 0 ? drawn - 1 : drawn + 1) * floor;
 }
 

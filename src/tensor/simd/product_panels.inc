@@ -119,6 +119,7 @@ bool multiply_strips(const MatrixProduct& product, const Panel& panel, Packed& p
                         .columns = std::min(kPatchColumns, panel.columns - column),
                         .scale = Real(product.scale),
                         .sum_scale = Real(panel.first_inner == 0 ? product.sum_scale : 1),
+                        .is_final = panel.first_inner + panel.depth == product.inner,
                         .careful = spreads[column / kPatchColumns] > spread_left,
                         .lift = can_lift ? &*lift : nullptr,
                         .dither = dither,
@@ -188,7 +189,8 @@ Extent multiply_column(const MatrixProduct& product) {
       Real& sum = sums[kParts * row + part];
       const Real term = product.scale * total_of_lanes(parts[part], of_lanes, place);
       const Real before = product.sum_scale == 0 ? 0 : product.sum_scale * sum;
-      sum = summation::add_without_bias(Number{before}, Number{term}, product.dither, place)[0];
+      const auto drawn = summation::draw<Number>(product.dither, place);
+      sum = summation::add_without_bias(Number{before}, Number{term}, product.dither, drawn)[0];
     }
   }
   SumExtent written;
@@ -213,8 +215,7 @@ Extent multiply(const MatrixProduct& product) {
                         .first_column = column,
                         .columns = std::min(width, product.columns - column),
                         .first_strip = k / depth * divide_up(product.rows, kPatchRows)};
-      const Extent written = multiply_panel<kParts>(product, panel, *packed);
-      if (k + depth >= product.inner) extent.include(written);
+      extent.include(multiply_panel<kParts>(product, panel, *packed));
     }
   }
   return extent;

@@ -7,6 +7,7 @@ struct Patch {
   std::size_t row_stride = 0;  // In numbers.
   std::size_t rows = 0, columns = 0;
   Real scale = 1, sum_scale = 0;
+  bool is_final = false;  // Whether these are its last terms, so that it is measured.
   bool careful = false;   // Whether its sums must be lifted, or else compensated.
   Lift* lift = nullptr;   // If the run can lift.
   Dither dither;
@@ -171,63 +172,66 @@ struct PatchProducts {
   Multiplications kind;
 };
 
-// Adds them to the patch's rows. This takes a fifth of a shallow product's time, so the compiler is
-// told the role, and drops the dither of the others.
-template <std::size_t kParts, Role kRole>
+// Adds them to the patch's rows, two vectors at a time. This is a large part of a shallow product's
+// time, so the compiler is told the role, and whether the patch has all its columns and is not new.
+template <std::size_t kParts, Role kRole, bool kUsual>
 HWY_NOINLINE void add_to_rows(const PatchProducts products, const Patch& given, SumExtent& extent) {
   // Copies, so that the compiler knows that no store changes them.
   const Patch patch = given;
   SumExtent seen = extent;
-  const Dither dither{.role = kRole, .seed = patch.dither.seed}, of_parts = dither.at(0);
-  const std::size_t in_product = kPatchRows * products.vectors;
+  const Dither dither{.role = kRole, .seed = patch.dither.seed};
+  const std::size_t vectors = kUsual ? kPatchVectors : products.vectors;
+  const std::size_t in_row = kParts * (kUsual ? kPatchColumns : patch.columns);
+  const std::size_t in_product = kPatchRows * vectors;
   const bool three = products.kind == Multiplications::kThree;
-  const Vector* next = products.first;
+  const Vector scale = hn::Set(kTag, patch.scale);
+  const Vector third_scale = three ? scale : hn::Neg(scale);
+  const std::size_t last = (three ? 2 : 3) * in_product;
   for (std::size_t row = 0; row < patch.rows; ++row) {
-    Real* numbers = patch.sum + row * patch.row_stride;
-    std::uint64_t place = patch.first_number + row * patch.row_stride;
-    // To the next vector of the row, or to what there is of it.
-    const auto add = [&](Vector product, std::size_t count) HARROW_INLINE_LAMBDA {
-      Numbers sum = numbers_of(product) * patch.scale;
-      if (patch.sum_scale != 0) {
-        const Numbers before = numbers_of(load_some(numbers, count)) * patch.sum_scale;
-        sum = summation::add_without_bias(before, sum, dither, place);
-      }
-      count >= kWidth ? hn::StoreU(vector_of(sum), kTag, numbers)
-                      : store_some(vector_of(sum), numbers, count);
-      seen.include(vector_of(sum));
-      numbers += kWidth;
-      place += kWidth;
+    Real* const numbers = patch.sum + row * patch.row_stride;
+    summation::Draws<Numbers> draws(dither, patch.first_number + row * patch.row_stride);
+    // To one vector of the row, or to what there is of it.
+    const auto add = [&](std::size_t first, Numbers drawn, auto... terms) HARROW_INLINE_LAMBDA {
+      const std::size_t count = kUsual ? kWidth : in_row - first;
+      const Numbers before = kUsual || patch.sum_scale != 0
+                                 ? numbers_of(load_some(numbers + first, count)) * patch.sum_scale
+                                 : Numbers();
+      const Vector sum =
+          vector_of(summation::add_without_bias(before, numbers_of(terms)..., dither, drawn));
+      count >= kWidth ? hn::StoreU(sum, kTag, numbers + first)
+                      : store_some(sum, numbers + first, count);
+      if (patch.is_final) seen.include(sum);
     };
-    const auto add_columns = [&](std::size_t columns) HARROW_INLINE_LAMBDA {
+    const Vector* next = products.first + row * vectors;
+#pragma GCC unroll 2
+    for (std::size_t first = 0; first < in_row; first += 2 * kWidth, next += 2 / kParts) {
+      const auto [one, other] = draws.next_two();
+      const bool has_both = kUsual || first + kWidth < in_row;
       if constexpr (kParts == 1) {
-        add(*next, columns);
+        add(first, one, next[0] * scale);
+        if (has_both) add(first + kWidth, other, next[1] * scale);
       } else {
-        const Numbers third = numbers_of(next[2 * in_product]);
-        const Numbers last = three ? third : numbers_of(next[3 * in_product]);
-        const Numbers real =
-            summation::add_last(numbers_of(next[0]), three ? third : -third, of_parts, place);
-        const Numbers imaginary =
-            summation::add_last(numbers_of(next[in_product]), last, of_parts, place + kWidth);
-        const Split both = interleaved(vector_of(real), vector_of(imaginary));
-        add(both.real, 2 * columns);
-        if (2 * columns > kWidth) add(both.imaginary, 2 * columns - kWidth);
+        const Split own = interleaved(next[0] * scale, next[in_product] * scale);
+        const Split rest = interleaved(next[2 * in_product] * third_scale, next[last] * scale);
+        add(first, one, own.real, rest.real);
+        if (has_both) add(first + kWidth, other, own.imaginary, rest.imaginary);
       }
-      ++next;
-    };
-    for (std::size_t whole = patch.columns / kWidth; whole > 0; --whole) add_columns(kWidth);
-    if (patch.columns % kWidth != 0) add_columns(patch.columns % kWidth);
+    }
   }
   extent = seen;
 }
 
-template <std::size_t kParts>
+template <std::size_t kParts, bool kUsual>
 HWY_INLINE void write_patch(const PatchProducts& products, const Patch& patch, SumExtent& extent) {
   using enum Role;
-  const Role role = patch.dither.role;
-  const auto add = role == kAnswer        ? add_to_rows<kParts, kAnswer>
-                   : role == kDoubleCheck ? add_to_rows<kParts, kDoubleCheck>
-                                          : add_to_rows<kParts, kEnclosure>;
-  add(products, patch, extent);
+  switch (patch.dither.role) {
+    case kAnswer:
+      return add_to_rows<kParts, kAnswer, kUsual>(products, patch, extent);
+    case kEnclosure:
+      return add_to_rows<kParts, kEnclosure, kUsual>(products, patch, extent);
+    default:
+      return add_to_rows<kParts, kDoubleCheck, kUsual>(products, patch, extent);
+  }
 }
 
 template <std::size_t kParts, std::size_t kVectors = kPatchVectors>
@@ -266,5 +270,8 @@ HWY_INLINE void multiply_patch(Multiplications kind, const StripPart* strip, con
       multiply_real<kVectors>(strip[all[i].first], part, depth, products[i], own_sum, next_strip);
     }
   }
-  write_patch<kParts>({&products[0][0][0], kVectors, kind}, patch, extent);
+  const PatchProducts made{&products[0][0][0], kVectors, kind};
+  patch.columns == kPatchColumns && patch.sum_scale != 0
+      ? write_patch<kParts, true>(made, patch, extent)
+      : write_patch<kParts, false>(made, patch, extent);
 }

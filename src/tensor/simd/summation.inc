@@ -44,26 +44,57 @@ HARROW_INLINE V read(const void* memory, std::size_t count = kCount<V>) {
   return numbers;
 }
 
-// Uniform in [-0.5, 0.5), for the numbers from place `first` on, whatever the vector's width.
+// Random numbers for the sums from place `first` on, whatever the vector's width. They are uniform
+// within half the last place of 1, and come two vectors at a time.
+template <class V>
+class Draws {
+ public:
+  HARROW_INLINE Draws(const Dither& dither, std::uint64_t first) {
+#pragma GCC unroll 16
+    for (std::uint32_t i = 0; i < kCount<Words>; ++i) next_[i] = place_of_word(i) * kStep;
+    next_ += static_cast<std::uint32_t>(dither.seed + first * kStep);
+  }
+
+  HARROW_INLINE std::pair<V, V> next_two() {
+    const Words words = (next_ ^ (next_ >> 15)) * 0x85ebca6bu;
+    next_ += static_cast<std::uint32_t>(kCount<Words> * kStep);
+    constexpr std::make_index_sequence<kCount<Words>> kAll;
+    return {numbers_of<0>(words, kAll), numbers_of<1>(words, kAll)};
+  }
+
+ private:
+  using Words = Numbers<std::uint32_t, sizeof(V)>;
+  static constexpr std::uint32_t kStep = 0x9e3779b1;
+
+  // Each 16 bytes have words for the same 16 bytes of both vectors: such shuffles are the cheapest.
+  static constexpr std::uint32_t kTogether = std::min<std::size_t>(kCount<V>, 2);
+  static constexpr std::uint32_t place_of_word(std::uint32_t i) {
+    return i / (2 * kTogether) * kTogether + i % kTogether + i / kTogether % 2 * kCount<V>;
+  }
+
+  // A word becomes the low half of 2^-32, whose last place is 2^-84.
+  template <std::size_t kWhich, std::size_t... kPlaces>
+  HARROW_INLINE static V numbers_of(Words words, std::index_sequence<kPlaces...>) {
+    constexpr auto kHigh = static_cast<std::uint32_t>(std::bit_cast<std::uint64_t>(0x1p-32) >> 32);
+    const Words both = __builtin_shufflevector(
+        words, Words() + kHigh,
+        (kPlaces / (2 * kTogether) * 2 * kTogether + kWhich * kTogether + kPlaces / 2 % kTogether +
+         kPlaces % 2 * sizeof...(kPlaces))...);
+    return V(both) - (0x1p-32 + 0x1p-53);
+  }
+
+  Words next_;
+};
+
 template <class V>
 HARROW_INLINE V draw(const Dither& dither, std::uint64_t first) {
-  using Words = Numbers<std::uint32_t, sizeof(V)>;
-  using Real = NumberOf<V>;
-  constexpr std::uint32_t kStep = 0x9e3779b1;
-  Words words;
-#pragma GCC unroll 16
-  for (std::uint32_t i = 0; i < kCount<Words>; ++i) words[i] = i * kStep;
-  words += static_cast<std::uint32_t>(dither.seed + first * (sizeof(Real) / 4) * kStep);
-  words = (words ^ (words >> 15)) * 0x85ebca6bu;
-  constexpr int kOtherBits = 8 * sizeof(Real) + 1 - std::numeric_limits<Real>::digits;
-  return V((Bits<V>(words) >> kOtherBits) | Bits<V>(V() + 1)) - Real(1.5);
+  return Draws<V>(dither, first).next_two().first;
 }
 
-// Of numbers of these sizes, in the run's precision.
+// The power of two that each number's size is, or lies just above. It is 0 for a subnormal one.
 template <class V>
-HARROW_INLINE V last_place(V size) {
-  using Limits = std::numeric_limits<NumberOf<V>>;
-  return V(Bits<V>(size) & Bits<V>(V() + Limits::infinity())) * Limits::epsilon();
+HARROW_INLINE V binade(V numbers) {
+  return V(Bits<V>(numbers) & Bits<V>(V() + std::numeric_limits<double>::infinity()));
 }
 
 // Exactly what rounding took from `sum`, which is a + b (Knuth's TwoSum).
@@ -76,29 +107,29 @@ HARROW_INLINE V lost_from(V sum, V a, V b) {
 // a + b, as one of many additions to one sum. It is off by less than a last place and has no bias,
 // and in the answer an exact sum stays exact.
 template <class V>
-HARROW_INLINE V add_without_bias(V a, V b, const Dither& dither, std::uint64_t first) {
-  using Real = NumberOf<V>;
+HARROW_INLINE V add_without_bias(V a, V b, const Dither& dither, V drawn) {
   const V sum = a + b;
   if (dither.role == Role::kEnclosure) return sum;
   const V lost = lost_from(sum, a, b);
-  V size = sizes(sum);
+  V size = binade(sum);
   if (dither.checks()) {
-    size = most_of(size, most_of(sizes(a), sizes(b)));
+    size = most_of(size, most_of(binade(a), binade(b)));
     size = a == 0 ? V() : b == 0 ? V() : size;
   } else {
-    constexpr Real kLeast = 0x1p-900;  // Lest the dither underflow.
-    size = lost == 0 ? V() : size < kLeast ? V() : size;
+    size = binade(lost) == 0 ? V() : size;  // So the dither cannot underflow either.
   }
-  return sum + (lost + draw<V>(dither, first) * last_place(size));
+  return sum + (lost + drawn * size);
 }
 
-// a + b, as the last addition of a sum.
+// The same for a + (b + c). A check rounds only once, and moves the result by a fraction of the
+// last place of the largest term, so it sees what the answer lost in either addition.
 template <class V>
-HARROW_INLINE V add_last(V a, V b, const Dither& dither, std::uint64_t first) {
-  const V sum = a + b;
-  if (!dither.checks()) return sum;
-  const V lost = sizeof(NumberOf<V>) == sizeof(double) ? lost_from(sum, a, b) : V();
-  return sum + (lost + draw<V>(dither, first) * last_place(most_of(sizes(a), sizes(b))));
+HARROW_INLINE V add_without_bias(V a, V b, V c, const Dither& dither, V drawn) {
+  const V term = b + c;
+  if (!dither.checks()) return add_without_bias(a, term, dither, drawn);
+  const V sum = a + term;
+  const V size = most_of(most_of(binade(b), binade(c)), most_of(binade(a), binade(sum)));
+  return sum + ((lost_from(term, b, c) + lost_from(sum, a, term)) + drawn * size);
 }
 
 template <class V>
@@ -119,7 +150,7 @@ struct CompensatedSum {
   HARROW_INLINE V total(const Dither& dither, std::uint64_t first) const {
     if (dither.role == Role::kEnclosure) return plain;
     if (!dither.checks()) return plain + lost;
-    return plain + (lost + draw<V>(dither, first) * last_place(most));
+    return plain + (lost + draw<V>(dither, first) * binade(most));
   }
 
   V plain = {}, lost = {}, most = {};
