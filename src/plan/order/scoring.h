@@ -8,6 +8,7 @@
 
 #include "plan/order/tunables.h"
 #include "plan/plan.h"
+#include "tensor/tunables.h"
 
 namespace harrow::order {
 
@@ -72,11 +73,7 @@ class Scoring {
   double step_work(double multiply_adds, const StepSizes& sizes) const {
     const double elements = sizes.elements();
     if (objective_ == Objective::kFlops) return multiply_adds + kTieBreakElement * elements;
-    const double passes = std::min(1.0, sizes.summed / kSummedPerPass);
-    const double moving = elements <= kCachedTensor          ? kFusedElement
-                          : sizes.operand() <= kFusedOperand ? kFusedElement + passes * kPassElement
-                                                             : kPanelElement;
-    return multiply_add_weight_ * multiply_adds + element_weight_ * moving * elements +
+    return multiply_add_weight_ * multiply_adds + element_weight_ * moving(sizes) * elements +
            kStepOverhead;
   }
 
@@ -150,6 +147,16 @@ class Scoring {
   double min_slices() const { return min_slices_; }
 
  private:
+  // For each element of a step. A large operand leaves its tile little room for other steps, and one
+  // that leaves none for its like counts as a panel.
+  static double moving(const StepSizes& sizes) {
+    const double operand = sizes.operand();
+    if (sizes.elements() <= kCachedTensor) return kFusedElement;
+    if (2 * operand >= kTileOperandElements) return kPanelElement;
+    const double share = operand > kFusedOperand ? operand / kTileOperandElements : 0;
+    return kFusedElement + kPassElement * std::clamp(sizes.summed / kSummedPerPass, share, 1.0);
+  }
+
   double run_seconds(const Totals& totals) const;
   double seconds_on(double nodes, double work) const;
 

@@ -56,6 +56,18 @@ TEST(Search, SlicingThatDoublesTheWorkDoesNotWinByAHair) {
   EXPECT_GT(scoring.score(whole), scoring.score(sliced));
 }
 
+// A real site with bonds of 9 fits a tile. Merged with the site at the edge it has fewer flops, but
+// needs a panel pass, which is far slower.
+TEST(Search, AnOperandThatFitsATileIsNotMergedIntoOneThatDoesNot) {
+  const Scoring scoring({.nodes = 32, .memory = 64 * MiB}, {}, ElementType::kFloat64);
+  const auto work = [&](double elements, double terms, double columns) {
+    return scoring.step_work(
+        elements * columns, {elements, terms * columns, elements / terms * columns, std::log2(terms)});
+  };
+  const double elements = std::pow(9, 8);
+  EXPECT_LT(work(elements, 81, 81) + work(elements, 81, 9), work(elements, 729, 81));
+}
+
 TEST(Search, FindsWidth26ForTheShuffledStrip) {
   const Network network = shuffled(peps_norm(Lattice::kSquare, 12, 167));
   const PathCost cost = cost_of(network, best_path(network));

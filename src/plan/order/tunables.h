@@ -153,7 +153,7 @@ inline constexpr double kPanelElement = 27;
 // block holds, since steps often sum what the ones before them added.
 inline constexpr double kSummedPerPass = 60;
 inline constexpr double kSummedPerExchange = 100;
-// Elements of the largest operand that still fuses, and of the largest tensor that stays in cache.
+// Elements of the largest operand that fuses freely, and of the largest tensor that stays in cache.
 inline constexpr double kFusedOperand = 1 << 12;
 inline constexpr double kCachedTensor = 1 << 14;
 // An operand is replicated if it is narrower by this much than what one node holds.
