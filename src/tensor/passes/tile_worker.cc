@@ -83,6 +83,7 @@ void TileWorker::prepare_step(std::size_t index) {
                   .batch_rows = tables.batch_rows,
                   .group_rows = tables.group_rows,
                   .column_rows = tables.column_rows,
+                  .dither = dither_,
                   .form = tables_.form,
                   .stretches = stretches_of(tables, dither_.role)};
   if (!tables_.form.parts_apart && !tables.is_large()) return;
@@ -189,7 +190,7 @@ void TileWorker::apply_stage(std::size_t index, std::size_t chunk, const Tile& t
     product.input = rows;
     product.output =
         to_tile ? tiles_[index % 2] + chunk_rows[chunk] : chunks_[(step - begin + 1) % 2];
-    product.dither = dither.at(step);
+    product.dither.seed = dither.at(step).seed;
     product.ahead =
         lookahead_.between(step == begin ? 0 : steps_[step - 1].requested, steps_[step].requested);
     apply_step(step, chunk);
