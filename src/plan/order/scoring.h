@@ -147,8 +147,8 @@ class Scoring {
   double min_slices() const { return min_slices_; }
 
  private:
-  // For each element of a step. A large operand leaves its tile little room for other steps, and one
-  // that leaves none for its like counts as a panel.
+  // For each element of a step. A large operand leaves its tile little room for other steps, and
+  // one that leaves none for its like counts as a panel.
   static double moving(const StepSizes& sizes) {
     const double operand = sizes.operand();
     if (sizes.elements() <= kCachedTensor) return kFusedElement;

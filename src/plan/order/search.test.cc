@@ -61,8 +61,8 @@ TEST(Search, SlicingThatDoublesTheWorkDoesNotWinByAHair) {
 TEST(Search, AnOperandThatFitsATileIsNotMergedIntoOneThatDoesNot) {
   const Scoring scoring({.nodes = 32, .memory = 64 * MiB}, {}, ElementType::kFloat64);
   const auto work = [&](double elements, double terms, double columns) {
-    return scoring.step_work(
-        elements * columns, {elements, terms * columns, elements / terms * columns, std::log2(terms)});
+    return scoring.step_work(elements * columns, {elements, terms * columns,
+                                                  elements / terms * columns, std::log2(terms)});
   };
   const double elements = std::pow(9, 8);
   EXPECT_LT(work(elements, 81, 81) + work(elements, 81, 9), work(elements, 729, 81));

@@ -12,7 +12,8 @@
 namespace harrow {
 namespace {
 
-static_assert(drops_few(kPanelInner, stretches_of(kPanelInner, Role::kAnswer)), "the answer takes no care");
+static_assert(drops_few(kPanelInner, stretches_of(kPanelInner, Role::kAnswer)),
+              "the answer takes no care");
 
 enum Tensor { kRowFactor, kColumnFactor, kOutput };
 
