@@ -73,17 +73,11 @@ void Care::include(const Care& other) {
   if (at_most_ == Summation::kPlain || other.room_for_rows_ < room_for_rows_) *this = other;
 }
 
-// Rows that are too spread mostly show it at once.
 bool Care::has_lopsided_rows(const RowProduct& product) const {
   if (at_most_ == Summation::kCompensated) return simd(type_).has_lopsided_rows(product);
   const std::span lines(product.input, product.batch_rows.size() * product.group_rows.size() *
                                            product.inner * product.form.lines);
-  const auto spread_log2 = chunk_kernels(type_).spread_log2;
-  if (lines.size() > 4 * kFirstScreenedLines &&
-      spread_log2(lines.first(kFirstScreenedLines)) > room_for_rows_) {
-    return true;
-  }
-  return spread_log2(lines) > room_for_rows_;
+  return chunk_kernels(type_).spread_log2(lines, room_for_rows_) > room_for_rows_;
 }
 
 void Care::multiply(const RowProduct& product, Summation summation) const {

@@ -117,9 +117,8 @@ bool has_lopsided_rows(const RowProduct& product) {
   if (product.stretches > 1 || !lopsided.matters<T>(product.inner)) return false;
   const std::size_t lines =
       product.batch_rows.size() * product.group_rows.size() * product.inner * product.form.lines;
-  if (product.dither.checks() && spread_log2({product.input, lines}) <= exponent_of(lopsided.ratio)) {
-    return false;
-  }
+  const int even = exponent_of(lopsided.ratio);
+  if (product.dither.checks() && spread_log2({product.input, lines}, even) <= even) return false;
   return any_lanes<T>(product, [&](auto together, auto... terms) HARROW_INLINE_LAMBDA {
     return lopsided.in_any_lane<Vector<RealOf<T>>, decltype(together)::value>(terms...);
   });

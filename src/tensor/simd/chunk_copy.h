@@ -26,8 +26,8 @@ struct ChunkKernels {
   Extent (*write)(Row* rows, const ChunkPlaces& chunk, std::span<const Part> target, bool streams);
   // Other threads see what was streamed only after this.
   void (*finish_streaming)();
-  // These doubles, but for zeros, lie within this power of two.
-  int (*spread_log2)(std::span<const Row> lines);
+  // These doubles, but for zeros, lie within this power of two, unless that exceeds `enough`.
+  int (*spread_log2)(std::span<const Row> lines, int enough);
 };
 
 const ChunkKernels& chunk_kernels(ElementType type);

@@ -115,30 +115,64 @@ WeighedRows weigh(const Row* rows, std::size_t groups, std::span<const double> w
   return {reduce<true, Real>(all), reduce<true, Real>(weighted - floor)};
 }
 
-// These doubles, but for zeros, lie within this power of two.
-// It goes by the high words, with their signs shifted out.
-int spread_log2(std::span<const Row> lines) {
-  using Words = Vector<std::uint32_t>;
-  constexpr int kBelowExponent = 21;
-  constexpr std::size_t kAtOnce = 8 * kVectorBytes;
-  Words most = {}, least = ~most;
-  const auto include = [&](const std::byte* first, const std::byte* second) HARROW_INLINE_LAMBDA {
-    const Words signed_high = Words(parts_of<1>(load<Vector<float>>(first), load<Vector<float>>(second),
-                                                std::make_index_sequence<kNumbersIn<Words>>()));
-    const Words high = signed_high + signed_high, below = high - 1;  // Zero becomes the largest.
-    most = most > high ? most : high;
-    least = least < below ? least : below;
-  };
-  const std::span bytes = std::as_bytes(lines);
-  const std::byte *next = bytes.data(), *const end = next + bytes.size();
-  for (std::size_t left = bytes.size() / kAtOnce; left > 0; --left) {
-#pragma GCC unroll 4
-    for (std::size_t i = 0; i < kAtOnce; i += 2 * kVectorBytes, next += 2 * kVectorBytes) {
-      include(next, next + kVectorBytes);
-    }
+template <std::size_t kBytes = kVectorBytes>
+HWY_INLINE int largest_of(Vector<std::uint16_t, kBytes> numbers) {
+#ifdef __x86_64__
+  if constexpr (kBytes == 16 && kVectorBytes > 16)
+    return 0xffff & ~_mm_cvtsi128_si32(_mm_minpos_epu16(__m128i(~numbers)));
+#endif
+  if constexpr (kBytes == sizeof(std::uint16_t)) {
+    return numbers[0];
+  } else {
+    Vector<std::uint16_t, kBytes / 2> halves[2];
+    std::memcpy(halves, &numbers, kBytes);
+    return largest_of<kBytes / 2>(larger(halves[0], halves[1]));
   }
-  for (; next != end; next += kVectorBytes) include(next, next);
-  const auto top = static_cast<std::uint32_t>(reduce<false, std::uint32_t>(most));
-  const auto bottom = ~static_cast<std::uint32_t>(reduce<false, std::uint32_t>(~least));
-  return top == 0 ? 0 : static_cast<int>((top - bottom) >> kBelowExponent) + 1;
+}
+
+// The high 16 bits of each double of four vectors, in no order, with their signs shifted out.
+template <std::size_t... kPlaces>
+HWY_INLINE Vector<std::uint16_t> exponents_of(const std::byte* first, std::size_t stride,
+                                              std::index_sequence<kPlaces...>) {
+  using Words = Vector<std::uint32_t>;
+  using Halves = Vector<std::uint16_t>;
+  const auto high_words = [&](const std::byte* pair) HARROW_INLINE_LAMBDA {
+    return Words(parts_of<1>(load<Vector<float>>(pair), load<Vector<float>>(pair + stride),
+                             std::make_index_sequence<kNumbersIn<Words>>()));
+  };
+  const Halves all =
+      __builtin_shufflevector(Halves(high_words(first) >> 16), Halves(high_words(first + 2 * stride)),
+                              (kPlaces + kPlaces % 2 * sizeof...(kPlaces))...);
+  return all + all;
+}
+
+// These doubles, but for zeros, lie within this power of two. Rows that are too spread mostly show
+// it at once, so it stops after the first few lines if they exceed `enough`.
+int spread_log2(std::span<const Row> lines, int enough) {
+  using Halves = Vector<std::uint16_t>;
+  constexpr int kBelowExponent = 5;
+  Halves most = {}, least = ~most;
+  const auto include = [&](std::span<const Row> some) HARROW_INLINE_LAMBDA {
+    const auto add = [&](const std::byte* first, std::size_t stride) HARROW_INLINE_LAMBDA {
+      const Halves high = exponents_of(first, stride, std::make_index_sequence<kNumbersIn<Halves>>());
+      const Halves below = high - 1;  // Zero becomes the largest.
+      most = most > high ? most : high;
+      least = least < below ? least : below;
+    };
+    const std::span bytes = std::as_bytes(some);
+    const std::byte *next = bytes.data(), *const end = next + bytes.size();
+#pragma GCC unroll 4
+    for (std::size_t left = bytes.size() / (4 * kVectorBytes); left > 0; --left) {
+      add(next, kVectorBytes);
+      next += 4 * kVectorBytes;
+    }
+    for (; next != end; next += kVectorBytes) add(next, 0);
+    const int top = largest_of(most), bottom = 0xffff - largest_of(~least);
+    return top == 0 ? 0 : ((top - bottom) >> kBelowExponent) + 1;
+  };
+  if (lines.size() > 4 * kFirstScreenedLines) {
+    if (const int first = include(lines.first(kFirstScreenedLines)); first > enough) return first;
+    lines = lines.subspan(kFirstScreenedLines);
+  }
+  return include(lines);
 }
