@@ -230,7 +230,7 @@ class Corrector {
     const std::span<const Location> counted = room_.terms;
     wide::kernels().multiply({.input = sampler_.matrices,
                               .output = room_.sums.data(),
-                              .matrices = {room_.coefficients.data(), room_.no_weights.data()},
+                              .matrices = {room_.coefficients.data()},
                               .groups = std::span(room_.groups).first(corrected.size()),
                               .terms = counted.first(terms_),
                               .columns = counted.first(2)});
@@ -309,7 +309,6 @@ void SampleRoom::fit(std::size_t count, std::size_t columns) {
   const std::size_t rows = samples * divide_up(columns, kColumnsInRow);
   grow(drawn, samples);
   grow(coefficients, samples * count * 2);
-  grow(no_weights, samples * count);
   grow(groups, rows);
   grow(terms, std::max<std::size_t>(count, 2));
   std::iota(terms.begin(), terms.end(), 0);

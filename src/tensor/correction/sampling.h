@@ -44,7 +44,6 @@ struct SampleRoom {
 
   std::vector<Drawn> drawn;
   std::vector<wide::Coefficient> coefficients;
-  std::vector<double> no_weights;
   std::vector<wide::Sums::Group> groups;
   std::vector<Location> terms;  // 0, 1, 2 and so on.
   std::vector<wide::Row> sums, corrected;

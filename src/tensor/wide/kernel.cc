@@ -194,9 +194,11 @@ HWY_NOINLINE Weighed sum_groups(const Sums sums) {
     for (const Sums::Group& group : sums.groups) {
       hang_detection::tick();
       const Row* const rows = sums.input + group.input;
-      const double* weight = sums.matrices.weights + group.matrix * terms;
-      for (const Location term : sums.terms)
-        products = fused(input.include(load(rows[term].high + lane)), all(*weight++), products);
+      if (sums.matrices.weights) {
+        const double* weight = sums.matrices.weights + group.matrix * terms;
+        for (const Location term : sums.terms)
+          products = fused(input.include(load(rows[term].high + lane)), all(*weight++), products);
+      }
       for (std::size_t first = 0; first < terms; first += kStretchTerms) {
         const Stretch stretch{rows,
                               sums.output + group.output,

@@ -43,7 +43,9 @@ struct Coefficient {
 // Matrices of one shape, each as [term][column].
 struct Matrices {
   Coefficient* coefficients = nullptr;
-  double* weights = nullptr;  // Of each term: its coefficients' squares, brought to the level of 1.
+  // Of each term: its coefficients' squares, brought to the level of 1. Without them, no row is
+  // weighed.
+  double* weights = nullptr;
   bool has_low_parts = false;
 };
 
