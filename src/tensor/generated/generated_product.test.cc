@@ -198,7 +198,8 @@ TEST(GeneratedProduct, InItsFormACheckFindsOneTinyNumberButPassesOverZeros) {
       for (const double number : {1e-5, 0.0, 1e-7, -1e-300}) {
         chosen = number;
         const std::span lines(made.product.input, numbers.size_bytes() / sizeof(Row));
-        EXPECT_EQ(chunk_kernels(type).spread_log2(lines, INT_MAX), number == 0 ? 1 : -std::ilogb(number));
+        EXPECT_EQ(chunk_kernels(type).spread_log2(lines, INT_MAX),
+                  number == 0 ? 1 : -std::ilogb(number));
         EXPECT_EQ(simd(type).has_lopsided_rows(Reformed(type, made).product),
                   number != 0 && std::abs(number) * kLopsidedInChecks < 1);
       }
