@@ -1,5 +1,8 @@
 # Where the night's time goes
 
+**With one node to a host, machines computed for 6% of the night and waited for their gangs for 58%. Wide gangs were slower than narrow ones.**
+The physical night took 115 s, eleven times what its own bytes need.
+
 ## The questions
 
 On one host the night's 512 nodes share 32 cores, and no byte crosses a link. So these need a machine for each node:
@@ -8,3 +11,91 @@ On one host the night's 512 nodes share 32 cores, and no byte crosses a link. So
 2. Do the gains since a5aaf695 hold there? Most were made in the kernels, which may no longer set the pace.
 3. What gives way under four times the load?
 4. Does a fix of the largest item gain at full size?
+
+## The machines
+
+**These are 499 small virtual machines, and not production's 512 large ones.** No more than 500 were to be had, and one held the client. Each has two cores of an AMD EPYC and 8 GiB.
+Links are tunnels that run on those cores. They carry about 100 MB/s a machine, with round trips of 1.6 ms at best and 10 ms under load, and a link that has been idle is slow to start.
+The machines share their processors with strangers: during the night the median one lost 3% of its time that way, and the worst over 50%. Each figure is from one run, and runs vary widely.
+
+    harrow node ... --memory 6GiB --threads 2 --checkpoint-seconds 30 --rack RACK    # 16 racks, with TLS
+    bench/run night --physical --at-once --address ... --time-table FILE
+
+Three busy nodes were killed in each physical night, about 6 s apart. Their timesheets went with them. Every answer of every run was right, to 3e-13 or better.
+
+**The limit** is the largest of three times: the run's flops at the sum of all nodes' measured zgemm rates; its bytes at the sum of their measured all-to-all rates; and the same for the longest job, on the nodes that its plan can use.
+It therefore depends on the plans. The flops alone need under a second, but no plan can use 499 machines without sending.
+
+## The first table
+
+The physical night at the commit "Keep a timesheet on each node, and make a table of where a run's time goes".
+
+|  | seconds |
+|---|---|
+| **from the first submission to the last answer** | 115.3 |
+| 60.2 TFlop at 96.45 TFlop/s | 0.6 |
+| 599 GB at 55 GB/s | 10.8 |
+| `quench-d3` alone, on the 496 nodes it can use | 1.7 |
+| **the limit, which is the largest; the run took 10.7 times that** | 10.8 |
+
+| phase | of | half had finished, s | 90% | the last |
+|---|---|---|---|---|
+| upload and unpacking | 43 machines | 5.8 | 10.4 | 50.1 |
+| planning | 43 machines | 7.3 | 11.5 | 54.1 |
+| storing and accepting | 40 jobs | 10.5 | 13.5 | 15.6 |
+| queued | 40 jobs | 8.8 | 12.8 | 13.9 |
+| first run | 496 machines | 69.8 | 78.1 | 78.7 |
+| checks | 495 machines | 102.1 | 112.0 | 112.8 |
+| answer | 40 jobs | 24.5 | 53.5 | 115.3 |
+| **all work** | 496 machines | 102.4 | 112.8 | 114.9 |
+
+| request | count | typical | slowest 1% |
+|---|---|---|---|
+| a submission, until it is accepted, s | 40 | 10.2 | 15.1 |
+| a job, until its answer, s | 40 | 24.2 | 115.2 |
+| a status, ms | 954 | 56.5 | 292.5 |
+
+| up to the 90%, at 112.8 s | of 496 machines' time |
+|---|---|
+| waiting: for peers' data | 38.5% |
+| waiting: no job | 22.8% |
+| waiting: for the gang's votes | 20.0% |
+| computing | 6.3% |
+| sending: its messages have not all left | 5.8% |
+| waiting: in a gang, for its next task | 2.2% |
+| recovery: reading a checkpoint | 1.6% |
+| waiting: for the plan and leaves | 1.4% |
+| on disk: standing still for a checkpoint | 0.7% |
+| waiting: a gang starts | 0.4% |
+| planning | 0.1% |
+| on disk: storing and adding sums | 0.0% |
+
+| last jobs | accepted, s | first step | answered | TFlop, GB | gangs | computing | slowest member over the median | faults |
+|---|---|---|---|---|---|---|---|---|
+| `quench-d4-cylinder` | 11.4 | 9.4 | 115.3 | 3.2, 20 | 1, 9, 2, 50, 128, 92 | 3% | 10.2 | 0 |
+| `quench-d3` | 5.9 | 5.8 | 105.0 | 10.9, 94 | 1, 29, 28, 9, 7, 18, 6, 13, 69, 169, 146, 256 | 8% | 33.2 | 0 |
+| `ground-d3-cylinder` | 4.6 | 5.1 | 83.0 | 3.2, 56 | 1, 6, 8, 9, 12, 2, 21, 194, 256 | 5% | 10.2 | 0 |
+| `potts-critical` | 12.1 | 11.1 | 53.8 | 1.2, 43 | 1, 38, 8, 7, 9, 71, 22 | 8% | 3.6 | 0 |
+| `quench-d4` | 7.1 | 6.5 | 53.5 | 5.1, 17 | 1, 67 | 13% | 3.6 | 0 |
+
+"Checks" are all runs after a plan's first. The late uploads and plans are those of jobs that were planned again.
+
+### Why the last were last
+
+- **More work.** The last three jobs were left in doubt by their first plan, and ran again under a second: five or six runs, where two are usual.
+- **Gangs that were too wide.** As the cluster emptied they grew to 128 or 256 nodes. `quench-d4-cylinder` then ran at 21 GFlop/s on 128 nodes, where it had run at 36 on one.
+- **Slow machines.** Within a wide gang, the members that waited least were mostly those whose processors were taken from them most.
+- **A late start.** Jobs that came first took up to 177 nodes and kept them, while `quench-d4` had one node for 30 s. The last job was accepted after 16 s.
+
+By the kernels' own counters, the mean machine was idle for 70 to 94% of each ten seconds. It spent 1 to 2% in user code, and 2 to 12% in the kernel.
+
+## The other first runs
+
+| night | nodes of | s | limit, s | half of the answers, s | 90% | computing | waiting for its gang | no job |
+|---|---|---|---|---|---|---|---|---|
+| physical, a5aaf695 | 6 GiB | 156.2 | 7.5 | 27.7 | 61.4 | | | |
+| physical | 6 GiB | 115.3 | 10.8 | 24.5 | 53.5 | 6% | 58% | 23% |
+| physical | 64 MiB | 83.0 | 13.7 | 23.5 | 53.3 | 11% | 50% | 21% |
+| plain, with no kill | 6 GiB | 64.6 | 8.8 | 29.1 | 48.6 | 9% | 36% | 37% |
+
+**Little of the gain since a5aaf695 held.** The median answer came 1.13 times as soon. The whole night's 1.35 is the luck of one job, which took seven runs at a5aaf695.
