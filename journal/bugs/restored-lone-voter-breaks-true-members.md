@@ -1,4 +1,4 @@
-# A restored lone voter can break the true members' logs (open)
+# A restored lone voter can break the true members' logs
 
 Found by `RestartTest.ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedByItself`, in a trial with its folders in memory, on busy cores. It is a gap in the fix of [N761](N761-restored-lone-voter-takes-over.md).
 
@@ -19,6 +19,14 @@ No node was seen to give a wrong answer. Whether `harrow recover` would have bro
 ## Likely cause
 
 The unknown id in the panic is that learner's. The rest is inferred. Both ledgers have the same cluster id, so etcd takes the messages of one for the other's. The learner that only the restored ledger had added seems to have reached the true leader, and to have had it commit that member's attributes, which etcd cannot apply for a member that it does not know.
+
+The learner's own log fits that. It tried to publish itself every 7 s for over a minute, and the panic came at its second try, 6 s after its node had reached the true ledger.
+Nothing stopped it: the rule for a superseded member needed a read through that member, and etcd serves no read before it has published itself.
+
+## Fix
+
+A node remembers the roster with which its member joined. It stops the member as soon as it knows a roster that supersedes that one and lacks the member's id (`joined_in_vain`, tested as a pure function).
+A learner can still publish in the moment before its node hears of the true ledger. Only a cluster id for each history would close that, and block snapshots copy the id.
 
 ## How often
 

@@ -182,6 +182,7 @@ void LocalMember::start(const StartMember& order) {
   }
   failed_at_.reset();
   era_ = order.era;
+  if (order.mode == Mode::kJoin) joined_ = order.roster;
   occupied_ = true;
   on_trial_ = order.mode == Mode::kResume;
   started_.notify_all();
@@ -208,7 +209,8 @@ std::optional<Serving> LocalMember::observe() {
   const bool confirmed = own.has_value();
   lock.lock();
   if (ballot != ballot_ || !process_) return std::nullopt;
-  if (known && (own ? known->supersedes(*own) : known->era > era)) {
+  if (known && ((own ? known->supersedes(*own) : known->era > era) ||
+                (joined_ && joined_in_vain(config_.node, *joined_, *known)))) {
     spdlog::warn("this node's member is stopped, since the ledger at {} has superseded its own",
                  known->leader.text());
     stop();
@@ -483,6 +485,7 @@ void LocalMember::stop() {
   exchange_process(nullptr);
   disk_.reset();
   confirmed_at_.reset();
+  joined_.reset();
   pieces_ = {};
   batch_.reset();
   trial_gateway_.reset();

@@ -127,6 +127,7 @@ class LocalMember {
   bool failed_recovery_ = false;
   bool salvages_ = false;  // That recovery may lack confirmed changes.
   bool learner_ = false;
+  std::optional<Roster> joined_;  // What the running member was given, if it began as a learner.
   bool renewed_ = false;  // The log was begun empty, and its member has had no leader since.
   std::string pieces_;    // Of the entries that are being copied here.
   struct Batch {

@@ -510,6 +510,11 @@ Disposal disposal_on_joining(const Address& node, const std::optional<LogSummary
   return disposal_of(log, era, roster, known);
 }
 
+bool joined_in_vain(const Address& node, const Roster& joined, const Roster& known) {
+  const Member* own = find_member(joined.members, node);
+  return own && known.supersedes(joined) && !find_member(known.members, own->id);
+}
+
 // A learner's log would do as well, but etcd cannot start one alone.
 std::vector<Address> survivors(const VoterReports& reports) {
   std::vector<Address> nodes;

@@ -77,6 +77,11 @@ Disposal disposal_of(const std::optional<LogSummary>& log, Era era, const Roster
 Disposal disposal_on_joining(const Address& node, const std::optional<LogSummary>& log, Era era,
                              const Roster& roster, bool known);
 
+// Whether the member at `node`, which `joined` made a learner, is of a ledger that has been left
+// behind. It must stop, though it may be unable to read that ledger: its proposals can reach the
+// true one, whose members then fail on its id.
+bool joined_in_vain(const Address& node, const Roster& joined, const Roster& known);
+
 // The nodes from whose disks an operator's recovery may go on, the best first.
 std::vector<Address> survivors(const VoterReports& reports);
 

@@ -428,5 +428,20 @@ TEST_F(RestartRulesTest, WhicheverTwoDisksAreSpoiltEveryAcknowledgedWriteIsKept)
   }
 }
 
+TEST(JoinedInVain, OnlyIfAGrownLedgerDoesNotKnowALearnerOfOneThatHadNotGrown) {
+  const auto at = [](int id) { return Address{"127.0.0.1", static_cast<std::uint16_t>(id)}; };
+  const auto roster = [&](std::vector<int> ids) {
+    Roster made;
+    for (const int id : ids) made.members.push_back({.id = MemberId(id), .node = at(id % 10)});
+    return made;
+  };
+  const Roster joined = roster({1, 2});
+  EXPECT_TRUE(joined_in_vain(at(2), joined, roster({1, 3, 4, 5})));
+  EXPECT_TRUE(joined_in_vain(at(2), joined, roster({1, 12, 4, 5})));  // Another id at its address.
+  EXPECT_FALSE(joined_in_vain(at(2), joined, roster({1, 2, 4, 5})));
+  EXPECT_FALSE(joined_in_vain(at(2), joined, roster({1})));
+  EXPECT_FALSE(joined_in_vain(at(2), roster({1, 2, 3, 4, 5}), roster({1, 3, 4, 5})));
+}
+
 }  // namespace
 }  // namespace harrow
