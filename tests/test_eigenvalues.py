@@ -340,6 +340,14 @@ def test_the_vector_of_a_close_pair_is_right_or_raises(gap: float, atol: float) 
             assert np.allclose(vectors[place].value, due, 0, 1e-10 * due.max())
 
 
+def test_a_high_tolerance_does_not_mix_the_vectors_of_an_ordered_magnet() -> None:
+    result = ising(8, 1.1).eigenvalues(2, vectors=True, tolerance=1e-4)
+    assert 1e-8 < 1 - float((result[1] / result[0]).real) < 1e-6
+    assert result.vectors is not None
+    even, odd = result.vectors.value.reshape(2, -1)
+    assert np.allclose(even, even[::-1], 0, 1e-4) and np.allclose(odd, -odd[::-1], 0, 1e-4)
+
+
 def test_vectors_that_no_result_holds_are_refused() -> None:
     with pytest.raises(harrow.Refused, match="leave out `vectors`"):
         ising(25).eigenvalues(2, vectors=True)

@@ -20,6 +20,8 @@ constexpr double kResidualOfAnswer = 0x1p-14, kResidualOfCheck = 0x1p-18;
 constexpr double kResidualForVectors = 0x1p-6;  // A vector's error is its residual over its gap.
 constexpr double kTie = 0x1p-6;                 // Moduli that differ by less count as equal.
 constexpr double kLoosestTolerance = 1e-4;
+// The vectors of eigenvalues that count as equal are mixed, so no tolerance may widen that tie.
+constexpr double kLoosestToleranceForVectors = 1e-10;
 // Shares of the scale, below which roundings decide.
 constexpr double kLeastResidual = 0x1p-50, kLeastTie = 0x1p-48;
 // Among equal moduli the larger real part comes first, and then the larger imaginary part.
@@ -41,7 +43,8 @@ std::vector<double> falling_moduli(Matrix matrix) {
 }
 
 double tolerance_of(const Goal& goal) {
-  return std::min(goal.tolerance, kLoosestTolerance);
+  return std::min(goal.tolerance,
+                  goal.gives_vectors ? kLoosestToleranceForVectors : kLoosestTolerance);
 }
 
 double residual_at(double modulus, const Goal& goal, double scale) {
