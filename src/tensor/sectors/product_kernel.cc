@@ -52,7 +52,7 @@ class ProductAssembler : generated::VectorAssembler {
 
   bool lifts() const { return spec_.sums != Sums::kPlain; }
   int registers() const { return spec_.vector_bytes == kRowBytes ? 32 : 16; }
-  int row_vectors() const { return spec_.used_bytes / spec_.vector_bytes; }
+  int row_vectors() const { return kRowBytes / spec_.vector_bytes; }
   int vectors() const { return height_ * row_vectors(); }
   int factor_bytes() const { return spec_.parts * sizeof(double); }
 
@@ -120,10 +120,6 @@ class ProductAssembler : generated::VectorAssembler {
   void block() {
     request_lines();
     lifts() ? write_lifted() : write_plain();
-    if (spec_.used_bytes < kRowBytes) {
-      clear(factor());
-      for_each_sum([&](Vector, const Place& place) { store(place + spec_.used_bytes, factor()); });
-    }
     if (blocks_ > 1) add(factors_, width_ * spec_.terms * factor_bytes());
     add(output_, width_ * sizeof(Row));
   }

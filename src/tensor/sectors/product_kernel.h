@@ -31,8 +31,7 @@ struct ProductSpec {
   std::uint8_t terms = 0, stretches = 1;
   std::uint8_t parts = 1;  // Of a factor: two if it is complex.
   Sums sums = Sums::kPlain;
-  std::uint8_t vector_bytes = 0;
-  std::uint8_t used_bytes = kRowBytes;  // Of each row: all, or a half before zeros.
+  std::uint16_t vector_bytes = 0;
 };
 
 // Code that runs at any address. It is valid until the next call, and so for one thread at a time.

@@ -53,7 +53,6 @@ void SectorWorker::process_tile(const TileLanes* next) {
   const std::size_t sides = tables_.input.rows(lanes_.sector) + tables_.output.rows(lanes_.sector);
   multiplier_.request(lines_.spread_over(sides * operands_.size() / 2));
 
-  multiplier_.use_rows_up_to(lanes_.count * size_of(data_.element));
   tile_dither_ = dither_.at(lanes_.sector).at(lanes_.first);
   const bool samples = weigh_ == Weigh::kHeavyTiles;
   weighing_ = weigh_ == Weigh::kAllTiles ||

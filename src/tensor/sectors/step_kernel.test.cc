@@ -66,7 +66,6 @@ struct Example {
 
   std::vector<T> multiply(const auto& kernel, Lift* lift = nullptr) {
     std::vector<Row> output(product.groups * product.columns);
-    std::ranges::fill(std::as_writable_bytes(std::span(output)), std::byte{0x7f});
     LineRequests requests;
     const Row* const end =
         kernel(StepCall{rows.data(), sources.data(), std::span(&product, 1),
@@ -138,25 +137,6 @@ TYPED_TEST(StepKernelTest, GeneratedKernelsGiveThePortableBits) {
                     example.multiply(step_kernels(kTypeOf<TypeParam>).multiply_plainly))
               << terms << " x " << columns;
         }
-      }
-    }
-  });
-}
-
-TYPED_TEST(StepKernelTest, HalfEmptyRowsGiveTheirSumsAndZeros) {
-  with_every_instruction_set([] {
-    constexpr ElementType kType = kTypeOf<TypeParam>;
-    StepMultiplier multiplier(Role::kDoubleCheck, true);
-    multiplier.use_rows_up_to(kRowBytes / 2);
-    for (const auto [terms, columns] : {std::pair(1, 1), {3, 2}, {4, 7}, {19, 13}}) {
-      Example<TypeParam> example(7, terms, columns);
-      for (Row& row : example.rows)
-        std::ranges::fill(std::span(row.bytes).last(kRowBytes / 2), std::byte());
-      Lift lift({.seed = 1}, 2 * terms);
-      for (const Sums sums : {Sums::kPlain, Sums::kLifted, Sums::kTurned}) {
-        if (sums != Sums::kPlain && !lifts({.role = Role::kDoubleCheck}, kType)) break;
-        example.expect_right(example.multiply(
-            [&](const StepCall& call) { return multiplier.multiply(call, kType, sums); }, &lift));
       }
     }
   });

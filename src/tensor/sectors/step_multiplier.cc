@@ -5,9 +5,7 @@
 namespace harrow::sectors {
 
 StepMultiplier::StepMultiplier(Role role, bool generates)
-    : cache_(generates ? generated::KernelCache::of_this_thread() : nullptr),
-      role_(role),
-      vector_bytes_(simd().vector_width * sizeof(double)) {}
+    : cache_(generates ? generated::KernelCache::of_this_thread() : nullptr), role_(role) {}
 
 Row* StepMultiplier::multiply_portably(StepCall call, ElementType type, Sums sums) {
   call.role = role_;
@@ -24,14 +22,13 @@ ProductSpec::Kernel StepMultiplier::find_kernel(const Product& product, ElementT
   // As in Care, a sum of one term has none to drop.
   if (product.terms == 1 && (sums == Sums::kTurned || is_real(type))) sums = Sums::kPlain;
   const std::uint64_t clearings = cache_->clearings();
-  const ProductSpec::Kernel kernel = cache_->find(
-      ProductSpec{.columns = product.columns,
-                  .terms = static_cast<std::uint8_t>(product.terms),
-                  .stretches = static_cast<std::uint8_t>(stretches_of(product.terms, role_)),
-                  .parts = static_cast<std::uint8_t>(size_of(type) / sizeof(double)),
-                  .sums = sums,
-                  .vector_bytes = vector_bytes_,
-                  .used_bytes = used_bytes_});
+  const ProductSpec::Kernel kernel = cache_->find(ProductSpec{
+      .columns = product.columns,
+      .terms = static_cast<std::uint8_t>(product.terms),
+      .stretches = static_cast<std::uint8_t>(stretches_of(product.terms, role_)),
+      .parts = static_cast<std::uint8_t>(size_of(type) / sizeof(double)),
+      .sums = sums,
+      .vector_bytes = static_cast<std::uint16_t>(simd().vector_width * sizeof(double))});
   if (cache_->clearings() != clearings) recent_ = {};
   return kernel;
 }
@@ -39,10 +36,9 @@ ProductSpec::Kernel StepMultiplier::find_kernel(const Product& product, ElementT
 inline ProductSpec::Kernel StepMultiplier::kernel_for(const Product& product, ElementType type,
                                                       Sums sums) {
   constexpr std::uint64_t kMixer = 0x9e3779b97f4a7c15;
-  const std::uint64_t key = std::uint64_t{used_bytes_} << 48 | std::uint64_t{product.terms} << 32 |
-                            std::uint64_t{product.columns} << 16 |
-                            static_cast<std::uint64_t>(type) << 8 |
-                            static_cast<std::uint64_t>(sums);
+  const std::uint64_t key =
+      std::uint64_t{product.terms} << 32 | std::uint64_t{product.columns} << 16 |
+      static_cast<std::uint64_t>(type) << 8 | static_cast<std::uint64_t>(sums);
   Recent& recent = recent_[key * kMixer >> (64 - kRecentLog2)];
   if (recent.key != key) [[unlikely]]
     recent = {key, find_kernel(product, type, sums)};

@@ -14,11 +14,6 @@ class StepMultiplier {
   // The lines that the next steps request.
   void request(const LineRequests& requests) { cursor_.requests = requests; }
 
-  // Beyond so many bytes, the rows of the next steps are zeros.
-  void use_rows_up_to(Bytes bytes) {
-    used_bytes_ = bytes <= kRowBytes / 2 && vector_bytes_ < kRowBytes ? kRowBytes / 2 : kRowBytes;
-  }
-
   // `type` is the operand's. The call needs no role and no requests. Returns the end of its output.
   Row* multiply(const StepCall& call, ElementType type, Sums sums);
 
@@ -36,7 +31,6 @@ class StepMultiplier {
 
   generated::KernelCache* cache_;
   Role role_;
-  std::uint8_t vector_bytes_, used_bytes_ = kRowBytes;
   ProductCursor cursor_{};
   std::array<Recent, 1 << kRecentLog2>
       recent_;  // A product is too short for a search in the cache.
