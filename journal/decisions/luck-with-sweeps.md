@@ -20,8 +20,23 @@ The first round draws four, and later rounds go mostly to annealing. So the cure
 | up to 96, if a sweep leads and is not long | the same four |
 | **up to 96, if the sweeps differed tenfold and the best is within three times the leader** | two of those four are left, at 7.1e11 and 7.6e11 |
 
-The best plan seen has 6.4e10 flops, so an unlucky seed still costs 12 times as much. Draws stop at 0.4 of the estimated run, which is about a tenth of a checked job.
-A larger share would mend more seeds, but every compact circuit whose first sweep was already the best would pay it. A better first sweep is the real cure, and was not tried.
+An unlucky seed then still cost 12 times the best, so we looked for a cheaper draw. Of its 0.08 s, the first order takes 0.024 and the repairs 0.055.
+
+- **The first order predicts nothing.** Of 70 draws, the five best began with 2^42.6 to 2^52.6 of work, and the eight cheapest beginnings all ended badly. So draws cannot be screened.
+- **Repairs are a better lottery.** One draw in 14 ends below 2^37. Five quick repairs of the same sweep reached about that for 6 sweeps of 12, in 0.3 s. Four repairs with beams twice as wide did for none of 12, in 0.8 s.
+
+So a sweep is now repaired again until that has failed twice in a row. These are means over 48 seeds:
+
+| failures before a new sweep | share of the estimated run | planning, s | predicted run, s | seeds over 3e11 flops |
+|---|---|---|---|---|
+| a new one each time | 0.4 | 1.38 | 3.05 | 5 |
+| a new one each time | 0.8 | 1.51 | 2.49 | 1 |
+| 3 | 0.4 | 1.43 | 2.83 | 6 |
+| **2** | **0.8** | 1.61 | 2.04 | 0 |
+| 3 | 0.8 | 1.77 | 2.22 | 2 |
+| 3 | 1.2 | 1.78 | 2.03 | 0 |
+
+The plans now have 4e10 to 1.7e11 flops. The rule was chosen on those same seeds, and on this one network. The 20 compact, kicked and Trotter circuits of the nights kept their plans and their planning times.
 
 ## A very long strip
 

@@ -241,12 +241,13 @@ inline constexpr double kLongestRoundShare = 0.06;
 // save this share of the run.
 inline constexpr std::size_t kMoreFirstSweeps = 3;
 inline constexpr double kNewSweepGain = 0.75;
-// A small network whose sweeps differ by this ratio gets up to so many more, of about this long
-// each, which are likely to save this share of the run. See journal/decisions/luck-with-sweeps.md.
+// A small network whose sweeps differ by this ratio gets up to so many more draws, of about this
+// long each, which are likely to save this share of the run. A draw repairs the last sweep again,
+// unless that has failed so often in a row. See journal/decisions/luck-with-sweeps.md.
 inline constexpr double kSpreadOfLottery = 10;
-inline constexpr std::size_t kMostDraws = 96;
+inline constexpr std::size_t kMostDraws = 96, kFailuresOfDraw = 2;
 inline constexpr Seconds kDrawTime{0.1};
-inline constexpr double kGainOfDraws = 0.4;
+inline constexpr double kGainOfDraws = 0.8;
 // A tree is long if its work is spread as widely as over so many equal steps.
 inline constexpr double kLongSteps = 64;
 // Cheaper ends may gain up to this ratio, and leave much of a long tree's work in a few steps.
