@@ -41,12 +41,12 @@ def light_cone(centre: int, steps: int) -> list[list[Hashable]]:
     return inputs
 
 
-@pytest.mark.parametrize("seed", [2, 6, 9])
+@pytest.mark.parametrize("seed", [0, 2, 5, 6, 9])
 def test_a_light_cone_whose_first_sweeps_are_poor_gets_more(seed: int) -> None:
     inputs = light_cone(centre=62, steps=9)
     sizes = {label: 2 for labels in inputs for label in labels}
     plan = harrow.plan(inputs, (), sizes, seed=seed, memory="10GiB", threads=4)
-    assert plan.flops < 5e11  # The best is 6e10, and the first sweeps give over 1e12.
+    assert plan.flops < 3e11  # The best is 4e10, and the first sweeps give over 1e12.
 
 
 def test_a_nearly_square_lattice_is_not_swept_the_long_way() -> None:

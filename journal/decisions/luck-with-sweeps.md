@@ -36,7 +36,8 @@ So a sweep is now repaired again until that has failed twice in a row. These are
 | 3 | 0.8 | 1.77 | 2.22 | 2 |
 | 3 | 1.2 | 1.78 | 2.03 | 0 |
 
-The plans now have 4e10 to 1.7e11 flops. The rule was chosen on those same seeds, and on this one network. The 20 compact, kicked and Trotter circuits of the nights kept their plans and their planning times.
+Those plans have 4e10 to 1.7e11 flops, but the rule was chosen on them. **Of 48 other seeds, three were still over 3e11, and one had 1.3e12.** So luck is rarer, and not gone.
+Only this one network was tried. The 20 compact, kicked and Trotter circuits of the nights kept their plans and their planning times.
 
 ## A very long strip
 

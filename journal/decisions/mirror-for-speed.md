@@ -40,6 +40,6 @@ The price is up to half as many nodes again: `ground-d2-ising` needs 22 in place
 
 ## Left
 
-*[Passes in sectors](sector-passes.md) came later, and say why `ground-d2` had no mirror.*
+*[Passes in sectors](sector-passes.md) came later, and say why `ground-d2` had no mirror. On a busy cluster, few norms got one until [a fault was mended](sector-kernels.md#the-mirror-on-a-busy-cluster).*
 
 Generated kernels for sectors would turn the other flops into time. `ground-d2`, 13 sites wide, got no mirrored layout for nodes of 64 MiB, and we did not find out why.

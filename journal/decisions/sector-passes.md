@@ -1,5 +1,7 @@
 # Passes in sectors, against their roofline
 
+*[Generated kernels and chosen tiles](sector-kernels.md) came later.*
+
 **The problem.** Passes in sectors ran at about 10 GFlop/s a core, where dense ones reach 40 to 50. Since large real norms [use the mirror](mirror-for-speed.md), they matter to three nights.
 The aim was half the processor time. **It was missed:** jobs are 1.1 to 1.6 times as fast unchecked, and mostly 1.3 to 1.8 times checked.
 
