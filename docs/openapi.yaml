@@ -628,7 +628,8 @@ components:
         fractional_steps:
           description: >-
             Those three before they are rounded down. Within a long operation they count the part of it that
-            a checkpoint holds. The Python client and the status page show these.
+            a checkpoint holds. Once a gang has completed no step for 10 s, they count the part that all members
+            have done. The Python client and the status page show these.
           type: object
           required: [current_step, checkpoint_step, resumed_at]
           properties:

@@ -35,7 +35,22 @@ The same order seldom fits a third fewer nodes unless its rows run in parts. So 
 From a checkpoint in the middle of a stretch, only the stretch's input is kept: a part's value may have all the modes of the tree's tensor, and still be only one term of it. The lineage therefore follows the fixed modes.
 
 A norm of 14 x 40 sites needed 13 of 15 nodes, and was laid out again for 10 at six of its marked places. Two were at the end of a row, and fitted in parts, in 0.3 to 0.4 s of planning, with 169 s predicted against 109 on 15 nodes.
-The other four were in the middle of a row. Their tensor of 16 GiB is more than those ten nodes hold, so no design could read it, and the job would begin again. Keeping the last narrow checkpoint beside the newest would cure that, for a quarter more disk.
+The other four were in the middle of a row. Their tensor of 16 GiB is more than those ten nodes hold, so no design could read it, and the job would begin again.
+
+## Keeping a narrow checkpoint
+
+So a job that could keep its work now holds its last narrow checkpoint beside a wide one (`schedule/narrow_checkpoint.h`). If no layout takes the wide one, the planner tries the narrow one.
+
+| question | chosen | why |
+|---|---|---|
+| What is narrow? | At most half of the bytes, and between two operations. | For a lattice that is a quarter more disk. The sizes are in the manifests, so no record changed. |
+| How old may it be? | It holds at least half of the wide one's steps. | The job steps back after only 20 s. From an early checkpoint that would be beginning again, without the long wait for the nodes. |
+| Is one ever taken? | A wide save does not restart the clock for narrow places. | With one clock, a save falls on a narrow place only by chance. |
+| What if the disks are full? | At the first save without room it goes, no member is blamed, and that coordinator keeps no more. | The disks were planned for two checkpoints. To reserve room for a third would refuse jobs that run today. |
+
+A strip of 11 x 40 on seven nodes of 512 MiB had checkpoints of 90 MiB at step 225 and of 360 MiB at step 281. The nodes were restarted with 56 MiB. The job went on from the narrow one 24 s later, and its answer was right.
+
+It does not help if the plan has no narrow place, or if the gang passes each while it is still saving. With an interval of 2 s, and operations of 7 s, that strip saved only within operations, and began again.
 
 ## Figures
 

@@ -34,8 +34,27 @@ Two nodes are left to spare, or the first failure would pause the job. A strip o
 
 One of 4 TiB on 24 nodes with the slowest of those rates takes 324 s, and gets the warning.
 
+## A long step counts by its blocks
+
+One product of large matrices is one step, so two jobs of the forecast's night needed 164 and 778 s to "resume", though they were computing again within seconds. Now, once a gang has completed no step for 10 s, the blocks that all its members have finished count as progress.
+The status shows them as a fraction of a step, and the model waits for twice one block's time. No job is computing any sooner for this: the promise now measures what it was meant to.
+
+`bench/run forecast --budget 0.5 --failure-seconds 1200`, one night each:
+
+| job | fewest nodes, before | resumed in | fewest nodes, now | resumes in |
+|---|---|---|---|---|
+| `fat-00` | 32 | 51 s | 8 | 52 s |
+| `fat-01` | 1 | 778 s | 2 | 54 s |
+| `fat-03` | 4 | 164 s | 4 | 76 s, with a warning |
+| `lattice-00` | 91 | 60 s | 75 | 58 s |
+| `lattice-12` | 52 | 60 s | 21 | 58 s |
+
+The night took 8,624 s before, and 8,500 s after. Why `fat-03` is still late was not traced.
+On real nodes that were held to a low rate, a member of four was killed within one product of 35 s. The new gang showed a quarter of that step done about 12 s after the kill.
+
+A wrong guess: only a `Multiply` was counted at first, and no figure changed. Those long steps are phases.
+
 ## Not done
 
 - The table above is from before [the forecast](../measurements/forecast.md), which added the limit of the one thread that restores.
-- One multiply of huge matrices is one step. If it takes over 45 s on the whole cluster, the plan warns,
-  though the job is computing again much sooner.
+- A symmetric lattice's passes are not cut at its narrow places, so it may save where it is widest.

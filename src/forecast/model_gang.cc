@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/cost/resuming.h"
 #include "plan/geometry.h"
 
 namespace harrow::forecast {
@@ -50,6 +51,7 @@ bool ModelGang::advance(Seconds stride, double crowding) {
     const bool done = spend(operation_, worked);
     account_.working += worked;
     unsaved_ += worked;
+    stepped |= !done && operation_ <= left_at_first_progress_;
     if (!done) break;
     stepped |= complete_operation();
   }
@@ -118,6 +120,9 @@ void ModelGang::enter_operation() {
     position_ = {*position_.slice + 1, program.invariant_operations};
   }
   operation_ = times_.operation(position_.operation);
+  const Operation& next = program.operations[position_.operation];
+  left_at_first_progress_ =
+      operation_ - time_to_first_progress(program, next, operation_, members_.size());
 }
 
 bool ModelGang::complete_operation() {

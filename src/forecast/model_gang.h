@@ -69,7 +69,8 @@ class ModelGang {
   Seconds credit_{};  // Of this stride, not yet used.
   // What is left of each, in the order in which they are done.
   Seconds starting_{}, checkpointing_{}, operation_{};
-  Seconds unsaved_{};  // Work since the last checkpoint that counts.
+  Seconds left_at_first_progress_{};  // Of that operation: see plan/cost/resuming.h.
+  Seconds unsaved_{};                 // Work since the last checkpoint that counts.
 
   std::optional<schedule::Capture> capture_;
   std::uint64_t captures_ = 0;

@@ -7,6 +7,7 @@
 #include "plan/backward/remaking.h"
 #include "plan/geometry.h"
 #include "plan/liveness.h"
+#include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
 
 namespace harrow {
@@ -59,9 +60,11 @@ Seconds ResumeModel::resume_time(Rank gang_size) const {
   for (std::size_t i = 0; i < live_.size(); ++i) {
     const Operation& operation = program_.operations[i];
     if (!resumed) {
-      elapsed += model_.operation(i, rates).time;
+      const Seconds time = model_.operation(i, rates).time;
+      const Seconds shown_after = time_to_first_progress(program_, operation, time, gang_size);
+      resumed = shown_after < time || (operation.steps > 0 && makes_blocks(program_, operation));
+      elapsed += shown_after;
       worst = std::max(worst, elapsed);
-      resumed = operation.steps > 0 && makes_blocks(program_, operation);
     }
     if (operation.checkpoint_after) {
       elapsed = time_to_restore(live_[i], rates) + Seconds(remaking[i]);
@@ -80,6 +83,19 @@ std::optional<Rank> ResumeModel::fewest_nodes(Rank least, Rank most) const {
     (in_time(middle) ? most : least) = middle;
   }
   return most;
+}
+
+// Twice the time of one part, since the first has to wait for its operands.
+Seconds time_to_first_progress(const Program& program, const Operation& operation, Seconds whole,
+                               Rank gang_size) {
+  if (whole <= kLongStep || operation.steps == 0) return whole;
+  double parts = 1;
+  if (const auto* multiply = std::get_if<Multiply>(&operation.action)) {
+    parts = static_cast<double>(MultiplyGeometry(program, *multiply).block_products());
+  } else if (const auto* phase = std::get_if<Phase>(&operation.action)) {
+    parts = static_cast<double>(volume(phase->block_modes));
+  }
+  return std::clamp(whole * (2 * gang_size / parts), kLongStep, whole);
 }
 
 std::optional<std::string> resume_warning(Seconds resume_time, Rank gang_size) {

@@ -23,7 +23,7 @@ class ResumeModel {
   // To compute again what a checkpoint leaves out, at worst.
   Seconds remake_time(Rank gang_size) const;
 
-  // From a failure until a new gang has completed a step, from the worst checkpoint.
+  // From a failure until a new gang has got on, from the worst checkpoint.
   Seconds resume_time(Rank gang_size) const;
 
   // The smallest gang from `least` to `most` that resumes within the promised time.
@@ -37,6 +37,14 @@ class ResumeModel {
   const ClusterProfile& profile_;
   std::vector<double> live_;  // Elements to save after each operation.
 };
+
+// Once a gang has completed no step for this long, the parts of the operation in hand that all its
+// members have finished count as progress: in its status, and for having resumed.
+inline constexpr Seconds kLongStep{10};
+
+// Until an operation that takes `whole` on such a gang shows that the gang has resumed.
+Seconds time_to_first_progress(const Program& program, const Operation& operation, Seconds whole,
+                               Rank gang_size);
 
 // A sentence for the user if `resume_time` breaks the promise, and otherwise nothing.
 std::optional<std::string> resume_warning(Seconds resume_time, Rank gang_size);

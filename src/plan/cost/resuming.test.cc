@@ -70,6 +70,17 @@ TEST(Resuming, DisksThatAreSlowerThanPlannedForAskForMoreNodes) {
   EXPECT_LE(plan.prediction.resume_time, kPromisedResumeTime);
 }
 
+TEST(Resuming, ALongOperationShowsProgressWithItsFirstBlocks) {
+  const Operation operation{.action = Phase{.block_modes = {{.size = 100}}}, .steps = 1};
+  const auto first = [&](double whole, Rank gang_size) {
+    return time_to_first_progress({}, operation, Seconds{whole}, gang_size).count();
+  };
+  EXPECT_EQ(first(5, 1), 5);
+  EXPECT_EQ(first(100, 1), kLongStep.count());
+  EXPECT_DOUBLE_EQ(first(1000, 2), 40);
+  EXPECT_EQ(first(1000, 100), 1000);
+}
+
 TEST(Resuming, AClusterThatCannotResumeInTimeStillRunsTheJobAndSaysSo) {
   const Plan plan = plan_wide_strip(32, 0.5e9);
   EXPECT_FALSE(fits(plan, plan.min_nodes - 1));

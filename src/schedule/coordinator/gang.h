@@ -73,7 +73,9 @@ struct Gang {
   std::uint64_t first_step = 0;
   std::uint64_t step = 0;
   std::uint64_t last_step = 0;
-  double own_checkpoint = 0;  // In steps: the last that it saved, or else its starting_point().
+  double own_checkpoint = 0;    // In steps: the last that it saved, or else its starting_point().
+  double within_long_step = 0;  // Likewise: how far all its members are in a long step.
+  Seconds stepped_at{};
   std::optional<std::uint64_t> resumed_at;
   std::optional<WallTime> resumed_time;
   bool all_have_begun = false;

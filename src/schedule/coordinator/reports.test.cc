@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "ledger/jobs/keys.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
@@ -11,10 +12,10 @@ using testing::ElementsAre;
 // A gang has a good checkpoint, number 1, and then takes a minute to save number 2.
 class ASlowSave : public testing::Test {
  protected:
-  ASlowSave() {
+  explicit ASlowSave(bool saves = true) {
     coordinator_.on_loan({.nodes = {{node_}}}, 1, now_);
     act();
-    save(1, {});
+    if (saves) save(1, {});
   }
 
   void act() {
@@ -23,6 +24,9 @@ class ASlowSave : public testing::Test {
       for (const Discard& one : actions.discards) discarded_.push_back(one.checkpoint.number);
       if (!actions.write) return;
       const auto& puts = actions.write->puts;
+      for (const Put& put : puts) {
+        if (put.key == job_keys::gangs({})) listed_ = decode<std::vector<GangStatus>>(put.value);
+      }
       const auto progress = std::ranges::find(puts, actions.write->reads.front(), &Put::key);
       const Reads reads{Entry{progress->key, progress->value}};
       coordinator_.on_written({.verdict = Verdict::kCommitted, .reads = reads}, now_);
@@ -70,6 +74,7 @@ class ASlowSave : public testing::Test {
   const QueueEntry entry_{.shape = {.slice_steps = 1000}, .following = Following{1, true}};
   Coordinator coordinator_{{.epoch = {1}, .entry = entry_}, {node_}, {}};
   Epoch gang_;
+  std::vector<GangStatus> listed_;
   std::vector<std::uint64_t> discarded_;
 };
 
@@ -115,6 +120,26 @@ TEST_F(ASlowSave, ThatLacksWorkFromBeforeANoticeIsFollowedByAnother) {
   reach(3, /*leaving=*/true);
   holders_say(CaptureHealth::kWhole);
   expect_one_more_save();
+}
+
+class ALongStep : public ASlowSave {
+ protected:
+  ALongStep() : ASlowSave(/*saves=*/false) {}
+};
+
+TEST_F(ALongStep, ShowsItsFinishedPartsAsProgress) {
+  const auto shown_after = [&](int seconds, double steps) {
+    for (; seconds > 0; --seconds) {
+      now_ += Seconds{1};
+      coordinator_.on_report({.gang = gang_, .serial = 1, .headway = Headway{.steps = steps}},
+                             now_);
+      act();
+    }
+    return listed_.at(0).current_within;
+  };
+  EXPECT_EQ(shown_after(5, 0.25), 0);
+  EXPECT_EQ(shown_after(10, 0.25), 0.25);
+  EXPECT_EQ(shown_after(2, 0.5), 0.5);
 }
 
 using AWideSave = ASlowSave;
