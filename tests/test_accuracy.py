@@ -177,7 +177,7 @@ def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, fiel
 @pytest.mark.parametrize("shape", [Lattice("square", 7, 280), SINGLE_JOBS["deep"][1]], ids=str)
 def test_standard_networks_pass_after_one_check(shape):
     problem = Recipe("once", shape).make(seed=0)
-    result = contract(problem)
+    result = contract(problem, probe=False)  # Otherwise the circuit is certified.
     assert_right(problem, result)
     assert result.stats.runs == 2
 

@@ -1,4 +1,4 @@
-"""With HARROW_PROVE_CIRCUITS=1, a deep circuit's amplitude is certified after one run."""
+"""A deep circuit's amplitude is certified after one run."""
 
 from dataclasses import replace
 from functools import partial
@@ -9,17 +9,21 @@ import pytest
 import harrow
 from bench.accuracy import certified
 from bench.accuracy.plain_numpy import in_long_double, sweep_path
+from bench.workloads.circuit import Grid
 from bench.workloads.disguise import shuffle
 from bench.workloads.physical.night import physical_job
+from bench.workloads.standard import Recipe
 
 from . import support
+from .test_care import count_alive, kill, restart
+from .test_following import coordinator_of, logs_of, most_resumed_from, saved_step
 
 contract = partial(support.contract, threads=1, optimize=None)
 
 
 @pytest.fixture(autouse=True)
-def proofs_are_on(monkeypatch):
-    monkeypatch.setenv("HARROW_PROVE_CIRCUITS", "1")
+def small_circuits_are_proved(monkeypatch):
+    monkeypatch.setenv("HARROW_TEST_EAGER_PROOFS", "1")
 
 
 def solved(circuit, cache):
@@ -46,23 +50,20 @@ def test_no_bit_of_a_certified_result_depends_on_the_threads():
     assert (one.mantissa, one.error_estimate) == (three.mantissa, three.error_estimate)
 
 
-def test_a_proof_is_not_tried_unasked_or_for_a_job_that_must_be_verified(monkeypatch, tmp_path):
+def test_a_proof_is_not_tried_where_a_check_is_asked_for_or_is_cheaper(monkeypatch, tmp_path):
     problem = solved(certified.haar(np.random.default_rng(1)), tmp_path)
     assert contract(problem, verify=True).assurance == "measured"
-    monkeypatch.delenv("HARROW_PROVE_CIRCUITS")
+    assert contract(problem, probe=True).assurance == "measured"
+    monkeypatch.delenv("HARROW_TEST_EAGER_PROOFS")
     assert contract(problem).assurance == "measured"
 
 
-def test_gates_that_can_enlarge_an_error_get_the_result_that_they_would_have_had(
-    monkeypatch, tmp_path
-):
+def test_gates_that_can_enlarge_an_error_get_the_result_that_they_would_have_had(tmp_path):
     circuit = certified.haar(np.random.default_rng(1))
     gates = [(matrix * [1, 1, 1, 2], pair) for matrix, pair in circuit.gates]
     problem = solved(circuit._replace(gates=gates), tmp_path)
-    tried = contract(problem)
-    monkeypatch.delenv("HARROW_PROVE_CIRCUITS")
-    untried = contract(problem)
-    assert tried.assurance == "measured"
+    tried, untried = contract(problem), contract(problem, probe=False)
+    assert (tried.assurance, tried.stats.runs) == ("measured", 2)
     assert np.array_equal(tried.mantissa, untried.mantissa)
 
 
@@ -75,12 +76,37 @@ def test_an_amplitude_that_is_too_small_keeps_its_run_and_is_measured(tmp_path):
     assert contract(problem, atol=1e-12).assurance == "certified"
 
 
-def test_a_gang_certifies_a_circuit_in_one_run():
-    problem = physical_job("trotter-grid", small=True)
+def test_a_gang_certifies_a_circuit_in_one_run_by_default(monkeypatch):
+    monkeypatch.delenv("HARROW_TEST_EAGER_PROOFS")
+    problem = physical_job("kicked-chain", small=True)
     with harrow.LocalCluster(5, "256MiB") as cluster, cluster.client() as client:
         result = support.solve(client, problem, optimize=None, gang_size=3)
     assert result.stats.bytes_sent > 0
     assert_certified(problem, result)
+
+
+@pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
+def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
+    problem = Recipe("deep", Grid(2, 10, 160), plain=True).make(seed=0)
+    slow = {"max_flops": 1e8, "core_flops": 1e8, "network_rate": 1e9, "disk_rate": 1e9}
+    with harrow.LocalCluster(18, "128MiB", cores=18, checkpoint_seconds=1, **slow) as cluster:
+        client = cluster.client()
+        voters = {node.id for node in client.nodes() if node.voter}
+        others = [node for node in cluster.layout["nodes"] if node["id"] not in voters][3:]
+        for node in others:
+            kill(node)
+        support.eventually(lambda: count_alive(client) == 8)
+        job = support.submit(client, problem, optimize=None, planning_seconds=0.5)
+        assert job.status().slices_total == 1
+        support.eventually(lambda: saved_step(job) > job.status().steps_total / 8)
+        for node in others:
+            restart(node)
+        support.eventually(lambda: job.status().plan.gang_size > 8)
+        support.eventually(lambda: saved_step(job) > job.status().steps_total / 3)
+        kill(coordinator_of(cluster, job))
+        assert_certified(problem, job.result(support.PATIENCE_SECONDS))
+        assert "will begin anew" not in logs_of(cluster)
+        assert most_resumed_from(logs_of(cluster), job) > 0
 
 
 def test_gates_that_harrow_has_rounded_are_not_certified():

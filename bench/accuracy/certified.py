@@ -167,7 +167,7 @@ def main() -> int:
     cache = Path(__file__).parents[2] / "build" / "accuracy-references"
     parser.add_argument("--cache", type=Path, default=cache, help="the folder for the references")
     arguments = parser.parse_args()
-    os.environ |= dict.fromkeys(["HARROW_PROVE_CIRCUITS", "OPENBLAS_NUM_THREADS"], "1")
+    os.environ |= dict.fromkeys(["HARROW_TEST_EAGER_PROOFS", "OPENBLAS_NUM_THREADS"], "1")
 
     print(f"{'family':16}{'trials':>8}{'certified':>11}{'too low':>9}{'most error / limit':>20}")
     trials = certified = too_low = 0

@@ -14,6 +14,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from ..multiples import multiplied
+from ..workloads.circuit import Grid
 from ..workloads.standard import Recipe, night
 from .hardware import add_hardware_arguments, hardware_of
 from .production import production_night
@@ -35,6 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--budget", type=float, help="seconds to search for each order; by default as a node would")
     add("--planning-seconds", type=float, help="from a job's arrival to its acceptance")
     add("--planning-threads", type=int, default=len(os.sched_getaffinity(0)))
+    add("--no-proofs", action="store_true", help="run every job twice")
     add("--keep", type=Path, help="a folder in which networks and plans last until the next run")
     add("--jobs-file", type=Path, help="write each job's figures here, as JSON")
     add_hardware_arguments(parser)
@@ -42,9 +44,15 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def write_network(recipe: Recipe, seed: int, file: Path) -> dict:
+    """A circuit has its values too, which show whether it can be proved."""
+    values = {"values": str(file.with_suffix(".npz"))} if isinstance(recipe.shape, Grid) else {}
     if not file.exists():
-        file.write_text(json.dumps(recipe.make(seed).structure()))
-    return {
+        problem = recipe.make(seed)
+        if values:
+            problem.arrays = [array.copy(order="C") for array in problem.arrays]
+            problem.save(file.parent, file.stem)
+        file.write_text(json.dumps(problem.structure()))
+    return values | {
         "name": recipe.name,
         "owner": recipe.owner,
         "at": recipe.arrival_seconds,
@@ -60,6 +68,8 @@ def scenario_of(arguments: argparse.Namespace, folder: Path) -> dict:
     files = [folder / f"{arguments.night}-{seed}-{recipe.name}.json" for recipe in recipes]
     with ProcessPoolExecutor(arguments.planning_threads) as pool:
         jobs = list(pool.map(write_network, recipes, [seed] * len(recipes), files))
+    for job in jobs if arguments.no_proofs else []:
+        job.pop("values", None)
     return {
         "hardware": hardware_of(arguments),
         "jobs": [job | {"budget": arguments.budget} for job in jobs],

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/version.h"
 #include "forecast/night.h"
 #include "network/network_file.h"
 
@@ -37,6 +38,7 @@ Arrival parse_arrival(const json& job) {
                   read_structure(job.at("network").get<std::string>())};
   arrival.options.budget = optional_seconds(job.at("budget"));
   if (!job.at("path").is_null()) arrival.options.path = job.at("path").get<SsaPath>();
+  if (job.contains("values")) arrival.values = job.at("values").get<std::string>();
   return arrival;
 }
 
@@ -56,6 +58,7 @@ json plan_json(const Plan& plan) {
   return {{"flops", prediction.flops},
           {"width", prediction.width},
           {"slices", plan.slices},
+          {"runs", plan.checks.first_runs},
           {"min_nodes", plan.min_nodes},
           {"gang_size", plan.gang_size},
           {"bytes_sent", prediction.bytes_sent},
@@ -108,6 +111,7 @@ json forecast_json(const json& given) {
 int main(int count, char** words) try {
   if (count != 2) throw std::invalid_argument("usage: forecast SCENARIO.json");
   spdlog::set_level(spdlog::level::err);
+  harrow::raise_active_format(harrow::own_version().format);
   const auto scenario = nlohmann::json::parse(harrow::read_file(words[1]));
   fmt::print("{}\n", harrow::forecast::forecast_json(scenario).dump());
 } catch (const std::exception& error) {

@@ -5,8 +5,10 @@
 
 #include "base/error.h"
 #include "base/random.h"
+#include "network/network_file.h"
 #include "node/accept/plan_cache.h"
 #include "node/accept/profile.h"
+#include "prepare/certified_circuits.h"
 #include "prepare/prepare_job.h"
 #include "schedule/job_shape.h"
 
@@ -30,16 +32,24 @@ PlannedJob plan_job(const Arrival& arrival, std::size_t earlier_jobs, const Site
   PlanOptions options = arrival.options;
   options.share = expected_share(earlier_jobs);
   const Planning planning{.search =
-                              [&](const Network& network, const PlanRequest&) {
+                              [&](const Network& network, const PlanRequest& request) {
+                                if (request.path) options.path = request.path;
+                                options.reserved_bytes = request.reserved_bytes;
                                 return find_or_make_plan(network, site.for_search(), options,
                                                          cache);
                               },
                           .profile_for = [&](Rank gang_size) { return site.for_gang(gang_size); },
                           .rates_measured = true};
-  Plan plan =
-      prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning).plan;
-  const JobShape shape = shape_of(plan, {site.hardware().memory});
-  return {.plan = std::move(plan), .shape = shape};
+  PreparedJob job =
+      prepare_job(arrival.network, std::nullopt, {.accuracy = arrival.accuracy}, planning);
+  if (arrival.values) {
+    const TemporaryFolder folder(arrival.values->parent_path());
+    const LeafFile leaves = LeafFile::fresh(folder.path() / "leaves");
+    HARROW_CHECK(unpack_network(*arrival.values, leaves).inputs == arrival.network.inputs);
+    certify_if_cheaper(job, leaves, {}, planning);
+  }
+  const JobShape shape = shape_of(job.plan, {site.hardware().memory});
+  return {.plan = std::move(job.plan), .shape = shape};
 } catch (const Refused& refusal) {
   return {.refusal = refusal.what()};
 }

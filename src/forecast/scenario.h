@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/file.h"
 #include "node/accept/cluster_rates.h"
 #include "plan/plan.h"
 
@@ -34,6 +35,7 @@ struct Arrival {
   Network network;
   PlanOptions options;
   AccuracyGoal accuracy;
+  std::optional<Path> values;  // An .npz file of the network. Without one, no proof is tried.
 };
 
 struct Scenario {

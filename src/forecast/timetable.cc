@@ -23,7 +23,7 @@ constexpr Seconds kTimeToAverageSending{2};
 
 Timetable::Timetable(const Plan& plan, const Site& site, Rank gang_size)
     : threads_(site.hardware().threads), rates_(site.for_gang(gang_size).rates) {
-  ClusterProfile profile = site.for_gang(gang_size);
+  ClusterProfile profile = slowed_by(pace_of(plan), site.for_gang(gang_size));
   const CostModel model(plan.program, profile);
   const GangRates crowded(profile, plan.program.element, gang_size,
                           kSaturating * concurrent_nodes(profile) / gang_size);

@@ -605,7 +605,9 @@ Plan make_plan(const Network& network, const ClusterProfile& profile, const Plan
   Plan plan = [&] {
     if (!options.readings.empty()) return sweep::plan_sweep(network, profile, options, stop);
     if (options.krylov) return krylov::plan_krylov(network, profile, options, stop);
-    Planner planner(network, profile, options, stop);
+    ClusterProfile left = profile;
+    if (left.memory) *left.memory -= std::min(options.reserved_bytes, *left.memory / 2);
+    Planner planner(network, left, options, stop);
     return options.symmetry ? planner.plan_with_symmetry() : planner.plan();
   }();
   layout::order_pieces(plan.program);
@@ -636,7 +638,14 @@ void keep_resume_promise(Plan& plan, const ClusterProfile& profile) {
   plan.gang_size = std::max(plan.gang_size, plan.min_nodes);
 }
 
-void retime(Plan& plan, const ClusterProfile& profile) {
+ClusterProfile slowed_by(double pace, ClusterProfile profile) {
+  profile.rates.run_flops_per_core /= pace;
+  profile.rates.memory_bytes_per_core /= pace;
+  return profile;
+}
+
+void retime(Plan& plan, const ClusterProfile& cluster) {
+  const ClusterProfile profile = slowed_by(pace_of(plan), cluster);
   const CostModel model(plan.program, profile);
   time_operations(plan.program, model, GangRates(profile, model.element(), plan.gang_size));
   layout::predict_times(plan, model, profile, plan.usual_slices());

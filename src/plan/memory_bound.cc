@@ -250,7 +250,8 @@ MemoryBound bound_memory(const Program& program, BlockShare block_share) {
     bound.process +=
         kGradientTableBytes + kGradientShapeBytes + (program.threads - 1) * kRunTableBytes;
   }
-  bound.process += program.cache_bytes;
+  bound.process += program.cache_bytes + program.correction_bytes.shared +
+                   program.threads * program.correction_bytes.per_block;
   BlockedMemory(program, block_share).walk([&](std::size_t number, const Holdings& holdings) {
     bound.piece_records = std::max(bound.piece_records, holdings.pieces() * kPieceRecordBytes);
     if (holdings.bytes(program.element).total() <= bound.blocked.total()) return;

@@ -66,6 +66,7 @@ struct PlanOptions {
   // A node of format 8 can read neither.
   bool may_use_parts = true;
   std::optional<Krylov> krylov;  // If it is a row, whose eigenvalues are wanted.
+  Bytes reserved_bytes = 0;      // Of each node's memory, for what the caller will add to the plan.
 };
 
 struct SliceRange {
@@ -190,6 +191,12 @@ Seconds time_if_laid_out(const Network& network, const ClusterProfile& profile, 
 // Predicts the plan's times again, as a job on a running cluster, whose rates need not be
 // those that it was made with. They then count all of its first runs. Nothing else changes.
 void retime(Plan& plan, const ClusterProfile& profile);
+
+// The profile on which runs compute for so many times as long. A corrected run has such a pace.
+ClusterProfile slowed_by(double pace, ClusterProfile profile);
+inline double pace_of(const Plan& plan) {
+  return plan.certificate ? plan.certificate->pace : 1;
+}
 
 // Raises `min_nodes` if it would resume too late at the profile's rates. The search has seen those
 // only coarsely.

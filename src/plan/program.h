@@ -237,6 +237,14 @@ struct Krylov {
   std::uint32_t usual_products() const { return std::min(most_products, 20 + 20 * eigenvalues); }
 };
 
+// What a corrected run (plan/certificate.h) holds on a member's heap.
+struct CorrectionBytes {
+  std::uint64_t shared = 0;
+  std::uint64_t per_block = 0;  // For each that the member has in hand.
+
+  bool operator==(const CorrectionBytes&) const = default;
+};
+
 struct Program {
   static constexpr std::size_t kFirstFields = 14;
 
@@ -282,6 +290,8 @@ struct Program {
   std::optional<Krylov> krylov;
   // What a sweep's readings mean to the client that asked for them. It is copied into the result.
   std::vector<double> legend;
+
+  CorrectionBytes correction_bytes;
 
   // Whether it stores half of each large tensor, which needs every bra to be its ket's conjugate.
   bool is_mirrored() const { return !charges.images.empty(); }

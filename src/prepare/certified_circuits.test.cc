@@ -2,13 +2,16 @@
 
 #include <numeric>
 
+#include "base/confinement.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/certified.h"
 #include "execute/accuracy/exposure.h"
 #include "execute/operations/load.h"
 #include "execute/operations/phase.h"
 #include "execute/testing/executor_test.h"
+#include "prepare/going_on.h"
 #include "proof/circuits/allowances.h"
+#include "proof/circuits/one_stem.h"
 
 namespace harrow {
 namespace {
@@ -58,7 +61,8 @@ struct Circuit {
     return make_plan(network, {.nodes = gang}, {.path = path, .gang_size = gang});
   }
 
-  Plan certified_plan(Rank gang = 1) const {
+  // The allowed error is 2^log2_tolerance of a typical amplitude.
+  Plan certified_plan(Rank gang = 1, double log2_tolerance = -33) const {
     std::vector<std::uint32_t> in_time(network.inputs.size());
     std::iota(in_time.begin(), in_time.end(), 0);
     Plan made = plan(in_time, gang);
@@ -66,7 +70,10 @@ struct Circuit {
     made.checks.audited = true;
     made.checks.first_runs = 1;
     const proof::Stem stem = proof::stem_of(network, made.program, order().value()).value();
-    made.certificate = proof::allot_noise(stem, stem.steps.back().log2_rms - 34).value();
+    const proof::Allotment allotment =
+        proof::allot_noise(stem, {stem.steps.back().log2_rms + log2_tolerance}).value();
+    made.certificate = allotment.certificate;
+    made.program.correction_bytes = allotment.bytes;
     return decode_plan(encode_plan(made));
   }
 
@@ -125,7 +132,8 @@ TEST(Exposure, IsRoundedUpAndAWordThatWasNotWrittenCertifiesNothing) {
 
 // A Gaussian with that variance exceeds 3.29 deviations once in 1,000 times.
 TEST(CertifiedError, IsAFewDeviationsOfTheNoiseAndOfTheExposure) {
-  const Certificate certificate{{{0, std::vector<StepAllowance>(400, {0, 0.05, 0x1p-8})}}};
+  const Certificate certificate{
+      {{0, {std::vector<StepAllowance>(400, {0, 0.05, 0x1p-8, 0.0125})}}}};
   for (const double variance : {0.0, 1.0, 1e6}) {
     const double deviations = certified_error(certificate, variance, 1) / std::sqrt(1 + variance);
     EXPECT_GT(deviations, 4.4);
@@ -134,28 +142,162 @@ TEST(CertifiedError, IsAFewDeviationsOfTheNoiseAndOfTheExposure) {
   EXPECT_GT(certified_error(certificate, 0, 8), certified_error(certificate, 0, 1));
 }
 
-TEST_F(ExecutorTest, ACertificateSurvivesExchangesAndAnyCheckpointOnAnotherGang) {
-  const Circuit circuit(18, 8, 2);
-  const Problem problem(circuit.network, circuit.leaves);
-  Plan plan = circuit.certified_plan(3);
-  for (Operation& operation : plan.program.operations)
-    operation.checkpoint_after = plan.certificate->phases.contains(result_of(operation));
-  RangeTask task = all_ranges(problem, plan).front();
-  const auto verdict = [&] {
-    const Path folder = problem.folder.path();
-    const RunSums sums = [&](auto) -> SumFiles {
-      return [&](auto) { return SumFile{task.sum_file}; };
-    };
-    return std::get<Accuracy>(conclude(plan, {}, sums, {}, folder / "a", folder / "b").verdict);
+class CertifiedTest : public ExecutorTest {
+ protected:
+  struct InheritedCheckpoint : FileCheckpoint {
+    const Inheritance* inheritance() const override { return from ? &*from : nullptr; }
+
+    std::optional<Inheritance> from;
   };
-  std::vector<FileCheckpoint> checkpoints = take_checkpoints(problem, plan, 3, task);
-  const Accuracy whole = verdict();
-  EXPECT_EQ(whole.assurance, Assurance::kCertified);
-  ASSERT_FALSE(checkpoints.empty());
-  for (FileCheckpoint& checkpoint : checkpoints) {
-    task.resume_from = &checkpoint;
-    run_gang(problem, plan, 2, {task});
-    EXPECT_EQ(verdict().log2_error, whole.log2_error);
+
+  void SetUp() override {
+    plan_ = circuit_.certified_plan(3);
+    for (Operation& operation : plan_.program.operations)
+      operation.checkpoint_after = plan_.certificate->phases.contains(result_of(operation));
+    task_ = all_ranges(problem_, plan_).front();
+    checkpoints_ = take_checkpoints(problem_, plan_, 3, task_);
+    whole_ = std::get<Accuracy>(verdict(plan_));
+    ASSERT_EQ(whole_.assurance, Assurance::kCertified);
+    ASSERT_GT(checkpoints_.size(), 2);
+    expected_ = found_;
+  }
+
+  AccuracyVerdict verdict(const Plan& plan, const std::vector<std::uint32_t>& further = {}) {
+    const Path folder = problem_.folder.path();
+    const RunSums sums = [&](std::uint32_t run) -> SumFiles {
+      return [&, run](auto) { return SumFile{run == 0 ? task_.sum_file : folder / "check"}; };
+    };
+    const auto [summary, verdict] = conclude(plan, further, sums, {}, folder / "a", folder / "b");
+    found_.resize(summary.elements());
+    read_elements(File::open(folder / "a"), summary.element, 0, found_);
+    for (Complex& element : found_) element *= std::ldexp(1.0, summary.exp2);
+    return verdict;
+  }
+
+  // Runs the rest under a plan for another cluster, which it returns. None if it keeps no work.
+  std::optional<Plan> go_on(const Plan& old, InheritedCheckpoint& checkpoint, Rank nodes,
+                            const std::optional<LeafFile>& leaves) {
+    GoingOn going_on(old, leaves);
+    if (going_on.keep(checkpoint.at) != GoingOn::Fate::kKept) return std::nullopt;
+    ClusterProfile profile{.nodes = nodes, .memory = 256 * MiB};
+    profile.rates.run_flops_per_core = profile.rates.flops_per_core = 1e8;
+    const Plan fresh = decode_plan(encode_plan(going_on.plan_for(profile)));
+    Bequest passed = going_on.pass_on({checkpoint.at, checkpoint.from}, fresh);
+    checkpoint.at = passed.position;
+    checkpoint.from = std::move(passed.inheritance);
+    task_.resume_from = &checkpoint;
+    run_gang(problem_, fresh, 2, {task_});
+    return fresh;
+  }
+
+  void expect_near_first_result(const Accuracy& accuracy) const {
+    for (std::size_t i = 0; i < found_.size(); ++i)
+      EXPECT_LT(std::abs(found_[i] - expected_[i]), std::exp2(accuracy.log2_error));
+  }
+
+  const Circuit circuit_{18, 24, 2};
+  const Problem problem_{circuit_.network, circuit_.leaves};
+  Plan plan_;
+  RangeTask task_;
+  std::vector<FileCheckpoint> checkpoints_;
+  Accuracy whole_;
+  std::vector<Complex> expected_, found_;
+};
+
+TEST_F(CertifiedTest, ACertificateSurvivesExchangesAndAnyCheckpointOnAnotherGang) {
+  for (FileCheckpoint& checkpoint : checkpoints_) {
+    task_.resume_from = &checkpoint;
+    run_gang(problem_, plan_, 2, {task_});
+    EXPECT_EQ(std::get<Accuracy>(verdict(plan_)).log2_error, whole_.log2_error);
+  }
+}
+
+TEST_F(CertifiedTest, ItSurvivesTwoNewLayoutsWithNearlyTheSameLimit) {
+  std::size_t changes = 0;
+  for (std::size_t i = 0; i < checkpoints_.size(); i += divide_up(checkpoints_.size(), 3)) {
+    InheritedCheckpoint checkpoint;
+    static_cast<FileCheckpoint&>(checkpoint) = checkpoints_[i];
+    std::optional<Plan> plan = plan_;
+    for (const Rank nodes : {9, 2}) {
+      if (plan = go_on(*plan, checkpoint, nodes, problem_.leaf_file); !plan) break;
+      ++changes;
+      const Accuracy accuracy = std::get<Accuracy>(verdict(*plan));
+      EXPECT_EQ(accuracy.assurance, Assurance::kCertified);
+      EXPECT_NEAR(accuracy.log2_error, whole_.log2_error, 0.3);
+      expect_near_first_result(accuracy);
+    }
+  }
+  EXPECT_GE(changes, 4);
+}
+
+TEST_F(CertifiedTest, ANewLayoutCountsAllTheNoiseThatItsCheckpointMayHold) {
+  InheritedCheckpoint checkpoint;
+  static_cast<FileCheckpoint&>(checkpoint) = checkpoints_[checkpoints_.size() / 2];
+  for (auto& [value, phase] : plan_.certificate->phases) {
+    for (StepAllowance& step : phase.steps) step.noise *= 4;
+  }
+  const Plan fresh = go_on(plan_, checkpoint, 9, problem_.leaf_file).value();
+  EXPECT_GE(certified_error(fresh.certificate.value(), 0, 4),
+            0.99 * certified_error(*plan_.certificate, 0, 4));
+}
+
+TEST_F(CertifiedTest, ARunThatLosesItsCertificateKeepsItsWorkAndIsMeasured) {
+  InheritedCheckpoint checkpoint;
+  static_cast<FileCheckpoint&>(checkpoint) = checkpoints_[checkpoints_.size() / 2];
+  const Plan fresh = go_on(plan_, checkpoint, 9, std::nullopt).value();
+  ASSERT_EQ(std::get<NextRun>(verdict(fresh)).run, 1);
+  RangeTask check = all_ranges(problem_, fresh).front();
+  check.run = 1;
+  check.sum_file = problem_.folder.path() / "check";
+  run_gang(problem_, fresh, 2, {check});
+  const Accuracy accuracy = std::get<Accuracy>(verdict(fresh, {1}));
+  EXPECT_EQ(accuracy.assurance, Assurance::kMeasured);
+  EXPECT_LT(accuracy.error_estimate, 1e-10);
+  expect_near_first_result(whole_);
+}
+
+TEST_F(CertifiedTest, CorrectionsAndAuditsHoldNoMoreHeapThanTheProgramSays) {
+  if (!Confinement::counts_memory()) GTEST_SKIP();
+  const auto peak_of = [&](const Plan& plan) {
+    Confinement confinement([](Bytes needed) { return needed; }, {});
+    const Confined confined(&confinement);
+    Supervisor supervisor;
+    Executor({plan, problem_.leaf_file, nullptr, supervisor}).run(task_);
+    return confinement.peak();
+  };
+  for (const Rank gang : {1, 3}) {
+    const Plan certified = circuit_.certified_plan(gang);
+    Plan plain = certified;
+    plain.certificate.reset();
+    plain.checks.audited = false;
+    plain.program.correction_bytes = {};
+    EXPECT_LE(peak_of(certified) - peak_of(plain),
+              bound_memory(certified.program, 1).total() - bound_memory(plain.program, 1).total());
+  }
+}
+
+TEST(OneStem, TwoHalvesBecomeOneWithTheSameFlops) {
+  const Circuit circuit(16, 40);
+  const auto leaves = static_cast<std::uint32_t>(circuit.network.inputs.size());
+  SsaPath halves{{0, 1}};
+  for (std::uint32_t leaf = 2; leaf < leaves / 2; ++leaf)
+    halves.emplace_back(leaves + halves.size() - 1, leaf);
+  const std::uint32_t first_half = leaves + halves.size() - 1;
+  halves.emplace_back(leaves - 1, leaves - 2);
+  for (std::uint32_t leaf = leaves - 3; leaf >= leaves / 2; --leaf)
+    halves.emplace_back(leaves + halves.size() - 1, leaf);
+  halves.emplace_back(first_half, leaves + halves.size() - 1);
+  const auto plan_along = [&](const SsaPath& path) {
+    return make_plan(circuit.network, {.nodes = 3}, {.path = path, .gang_size = 3});
+  };
+  const Plan first = plan_along(halves);
+  EXPECT_FALSE(proof::stem_of(circuit.network, first.program, *circuit.order()));
+  const std::vector<SsaPath> paths = proof::paths_with_one_stem(first);
+  ASSERT_EQ(paths.size(), 2);
+  for (const SsaPath& path : paths) {
+    const Plan plan = plan_along(path);
+    EXPECT_TRUE(proof::stem_of(circuit.network, plan.program, *circuit.order()));
+    EXPECT_NEAR(plan.prediction.flops / first.prediction.flops, 1, 0.01);
   }
 }
 
@@ -183,10 +325,16 @@ ResultSummary run_with_fault(const Plan& plan, const Problem& problem, double fa
       Complex* const tensor = Part{values.workspace().data()}.as<Complex>() + stops.back().offset;
       tensor[77] += fault * std::abs(tensor[77]);
     };
-    PhaseGuard(context, phase, shape, run, stops)
-        .execute(run, {&values.replicated(phase.input), 1}, operands,
-                 {&values.replicated(phase.result), 1}, values.workspace(), context.workers,
-                 miscalculate, 0);
+    const PhaseGuard guard(context, phase, shape, run, stops);
+    Part& result = values.replicated(phase.result);
+    const auto execute = [&](const std::function<void()>& before_writing) {
+      guard.execute(run, {&values.replicated(phase.input), 1}, operands, {&result, 1},
+                    values.workspace(), context.workers, before_writing, 0);
+      return result.magnitude;
+    };
+    const Magnitude first = execute({});
+    execute(miscalculate);
+    if (guard.repeats_blocks()) guard.compare(first, result.magnitude);
   }
   const Part& result = values.replicated(plan.program.result);
   ResultSummary summary{.shape = {volume(plan.program.values[plan.program.result].modes)},
@@ -207,6 +355,15 @@ TEST(CertifiedRun, IsRefusedAfterAFaultThatCouldMatterThoughItPassesThePlainAudi
   EXPECT_FALSE(certified_accuracy(plan, subtle));
   for (const double gross : {1e-6, 1.0})
     EXPECT_FALSE(certified_accuracy(plan, run_with_fault(plan, problem, gross))) << gross;
+}
+
+TEST(CertifiedRun, IsRefusedAfterTheLeastFaultInAPhaseThatIsDoneTwice) {
+  const Circuit circuit(15, 16, 15);
+  const Problem problem(circuit.network, circuit.leaves);
+  Plan plan = circuit.certified_plan();
+  plan.certificate->phases.at(plan.program.result).is_repeated = true;
+  EXPECT_TRUE(certified_accuracy(plan, run_with_fault(plan, problem, 0)));
+  EXPECT_FALSE(certified_accuracy(plan, run_with_fault(plan, problem, 1e-13)));
 }
 
 }  // namespace

@@ -5,17 +5,75 @@
 #include "base/error.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
+#include "prepare/certified_circuits.h"
 
 namespace harrow {
+namespace {
+
+Plan without_certificate(Plan plan) {
+  plan.certificate.reset();
+  plan.program.correction_bytes = {};
+  return plan;
+}
+
+}  // namespace
+
+GoingOn::GoingOn(const Plan& old, const std::optional<LeafFile>& leaves)
+    : old_(old), relayout_(old) {
+  if (old.certificate && leaves) order_ = time_order_of(old, *leaves);
+}
 
 GoingOn::Fate GoingOn::keep(const Position& position) {
-  if (!position.within.begun() && relayout_.keep(position.operation)) return Fate::kKept;
+  if (!position.within.begun() && relayout_.keep(position.operation)) {
+    kept_.push_back(position.operation);
+    return Fate::kKept;
+  }
   const bool is_early = relayout_.is_early(position.operation + position.within.begun());
   return is_early ? Fate::kNotMissed : Fate::kUnusable;
 }
 
+// A plan that has lost its certificate still begins with one run, whose verdict asks for the check.
+Plan GoingOn::lay_out(const ClusterProfile& profile, const Deadline& deadline) const {
+  if (order_) {
+    ClusterProfile left = profile;
+    if (left.memory) *left.memory -= std::min(room_for_corrections(old_.program), *left.memory / 2);
+    try {
+      Plan plan = relayout_.lay_out(left, deadline);
+      if (certify_again(plan, old_, *order_, profile) && pass_noise_on(plan)) return plan;
+      return without_certificate(std::move(plan));
+    } catch (const Refused&) {
+      // It may fit without that room.
+    }
+  }
+  return without_certificate(relayout_.lay_out(profile, deadline));
+}
+
+// The run may go on from any checkpoint, or have ended. False if one holds a tensor that was not
+// corrected, and that the new plan would not make again from the leaves.
+bool GoingOn::pass_noise_on(Plan& fresh) const {
+  const Certificate& before = *old_.certificate;
+  Certificate& certificate = *fresh.certificate;
+  NoiseSums most;
+  const auto include = [&](std::size_t old_operation, std::size_t operation) {
+    const NoiseSums had = noise_before(before, old_.program, old_operation);
+    const NoiseSums own = noise_before(certificate, fresh.program, operation);
+    most = {std::max(most.sampled, had.sampled - own.sampled),
+            std::max(most.rounded, had.rounded - own.rounded), std::max(most.jump, had.jump)};
+  };
+  include(old_.program.operations.size(), fresh.program.operations.size());
+  for (const std::uint32_t operation : kept_) {
+    const Relayout::Place place = relayout_.place_in(fresh, operation);
+    include(operation, place.operation);
+    for (const auto& [value, heir] : place.heirs) {
+      if (certificate.phases.contains(heir) && !before.phases.contains(value)) return false;
+    }
+  }
+  certificate.inherited = most;
+  return true;
+}
+
 Plan GoingOn::plan_for(const ClusterProfile& profile, const Deadline& deadline) const {
-  Plan plan = relayout_.lay_out(profile, deadline);
+  Plan plan = lay_out(profile, deadline);
   plan.norm_proof.reset();  // Its one run is then checked by a second.
   Checks& checks = plan.checks;
   if (checks.rounding_bound > 0) {

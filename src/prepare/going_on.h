@@ -4,7 +4,9 @@
 #pragma once
 
 #include "execute/inheritance.h"
+#include "network/leaf_file.h"
 #include "plan/handover/relayout.h"
+#include "proof/circuits/time_order.h"
 
 namespace harrow {
 
@@ -16,8 +18,8 @@ struct Bequest {
 
 class GoingOn {
  public:
-  // The plan must outlive it, and pass can_hand_over().
-  explicit GoingOn(const Plan& old) : old_(old), relayout_(old) {}
+  // The plan must outlive it, and pass can_hand_over(). Without the leaves it loses any proof.
+  explicit GoingOn(const Plan& old, const std::optional<LeafFile>& leaves = std::nullopt);
 
   enum class Fate {
     kKept,
@@ -33,8 +35,13 @@ class GoingOn {
   Bequest pass_on(const Bequest& checkpoint, const Plan& fresh) const;
 
  private:
+  Plan lay_out(const ClusterProfile& profile, const Deadline& deadline) const;
+  bool pass_noise_on(Plan& fresh) const;
+
   const Plan& old_;
   Relayout relayout_;
+  std::optional<proof::TimeOrder> order_;  // If it has a certificate.
+  std::vector<std::uint32_t> kept_;        // The operations before which its checkpoints lie.
 };
 
 }  // namespace harrow

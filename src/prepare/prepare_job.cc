@@ -51,8 +51,8 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
                         const Planning& planning) {
   const bool has_wide_remedy = may_go_wide(network, given, planning);
   // A check's estimate covers the rounding of the entries, and a certificate does not.
-  const bool tries_proof =
-      proves_circuits() && !given.constraints.exact && !may_have_rounded_entries(network, given);
+  const bool tries_proof = !given.constraints.exact && !given.constraints.unproved &&
+                           !may_have_rounded_entries(network, given);
   const Submission submission = in_its_precision(network, given, planning);
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (submission.plan.is_sweep()) {
@@ -80,7 +80,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
   randomize_checks(job.plan, *leaf_file);
-  if (tries_proof) certify_if_cheaper(job, *leaf_file, planning);
+  if (tries_proof) certify_if_cheaper(job, *leaf_file, submission, planning);
   if (!submission.constraints.exact) narrow_if_faster(job, leaf_file->path, planning);
   suit_checks_to_cluster(job.plan, planning);
   HARROW_CHECK(is_wide(job.plan.program.element) == submission.constraints.wide);

@@ -262,7 +262,8 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .symmetry = request.found_symmetry,
                       .insists_on_symmetry = request.symmetry == true,
                       .samples = request.samples,
-                      .readings = request.readings};
+                      .readings = request.readings,
+                      .reserved_bytes = request.reserved_bytes};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   options.sliced = indices_named(network, request.sliced_indices, "to be sliced");
   if (request.asks_for_eigenvalues()) {

@@ -38,6 +38,7 @@ struct PlanRequest {
   std::optional<std::uint32_t> eigenvalues, krylov_vectors, most_products;
   std::vector<std::string> before, after;
   bool vectors = false;
+  Bytes reserved_bytes = 0;  // No user gives it: see PlanOptions.
 
   bool asks_for_eigenvalues() const {
     return eigenvalues || krylov_vectors || most_products || vectors || !before.empty() ||

@@ -72,12 +72,13 @@ inline constexpr double kWorkOfProvedRun = 1.2;  // With its audits and its proo
 inline constexpr double kMarginOfProof = 1.25;   // For the error of the value's estimate.
 
 // For certified_circuits.h. With fewer flops, a second run costs less than exact operands do.
-inline constexpr double kLeastFlopsPerTensorToCertify = 3e4;
+inline constexpr double kLeastFlopsPerTensorToCertify = 2e7;
 // Each entry of a result takes its share of the odds.
 inline constexpr double kMostCertifiedEntries = 4096;
-// Wide tensors lie on the heap, with their packed copies. They get what the plan leaves of a node's
-// memory, within these limits.
-inline constexpr double kBytesPerWideElement = 80;
-inline constexpr Bytes kLeastRoomForWideElements = 1536 * KiB, kMostRoomForWideElements = 256 * MiB;
+// With its likely misses, a certified job must be predicted to take at most this share of two runs.
+inline constexpr double kMostShareOfTwoRuns = 0.92;
+// A plan with two halves, or no room for corrections, is laid out again if it takes some seconds of
+// a core. The new layout may be so many times the work of the first.
+inline constexpr double kLeastFlopsToLayOutAgain = 2e10, kMostWorkOfLayoutToCertify = 1.25;
 
 }  // namespace harrow

@@ -1,4 +1,5 @@
 #include "cli/embedded/embedded_commands.h"
+#include "base/version.h"
 
 #include <algorithm>
 #include <numeric>
@@ -117,6 +118,7 @@ ExitCode PlanCommand::run() const {
     };
     planning.rates_measured = rates->known();
   }
+  raise_active_format(own_version().format);  // It predicts for nodes of this release.
   const auto began = Clock::now();
   const Plan plan = prepare_job(structure, leaves, submission, planning).plan;
   const Seconds planning_time = Clock::now() - began;

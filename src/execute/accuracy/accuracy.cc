@@ -171,8 +171,11 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
   };
 
   ResultSummary answer = add_up(answer_run, result_file);
-  // That word was a corrected run's exposure. Its checks have their own.
-  if (plan.certificate && answer_run == 0) answer.running.amplified = false;
+  // That word was a corrected run's exposure, even if a later plan has lost the certificate. Its
+  // checks have their own.
+  const bool was_corrected = plan.checks.assurance == Assurance::kMeasured &&
+                             plan.checks.first_runs == 1 && !is_real(plan.program.element);
+  if (was_corrected && answer_run == 0) answer.running.amplified = false;
   if (is_perturbed(roundings[answer_run])) undo_leaf_factors(plan, answer_run, result_file, answer);
   std::optional<ProblemEvidence> problems;
   if (!plan.checks.problem_axes.empty()) problems.emplace(plan.checks, answer, result_file);

@@ -23,14 +23,9 @@ double curvature(double x) {
 }  // namespace
 
 double certified_error(const Certificate& certificate, double variance, std::uint64_t entries) {
-  double sampled = 0x1p-100, jump = 0;
-  for (const auto& [value, steps] : certificate.phases) {
-    for (const StepAllowance& step : steps) {
-      sampled += step.noise * step.noise;
-      jump = std::max(jump, step.noise / (2 * std::sqrt(step.least_weight)));
-    }
-  }
-  const double allowed = sampled * kAllowedRounding * kAllowedRounding;
+  NoiseSums sums = certificate.inherited;
+  for (const auto& [value, phase] : certificate.phases) sums.include(phase);
+  const double sampled = sums.sampled + 0x1p-100, allowed = sums.rounded, jump = sums.jump;
 
   // The first rung is Bernstein's choice for what was known before the run. It has half of the
   // odds, and each further one is half as steep and has half of the rest.
@@ -43,7 +38,7 @@ double certified_error(const Certificate& certificate, double variance, std::uin
     least = std::min(least, log / slope + slope * spread);
   }
   return (least / std::cos(std::numbers::pi / kDirections) +
-          std::sqrt(variance) / kDeviationsOfBias) *
+          std::sqrt(variance * (1.0 + certificate.earlier_plans)) / kDeviationsOfBias) *
          kUp;
 }
 

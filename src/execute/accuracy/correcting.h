@@ -3,6 +3,9 @@
 //
 // A large tile pass is sampled. Any other pass is *wide*: it is done again whole, and its output is
 // replaced. Of several wide passes in a row, only the last one's output is rounded.
+// The passes of the certificate's head are wide too, and begin from an input that is made again
+// from the leaves. Their checksums are those of plain passes, whose noise on such large entries
+// would look like a fault that matters. So they are audited by doing them twice.
 #pragma once
 
 #include <deque>
@@ -25,6 +28,8 @@ class PhaseCorrection {
                   std::span<const Run::Stop> stops);
 
   bool replaces_output() const { return passes_.back().is_wide; }
+  // Whether the caller is to execute each block twice. No checksum's gap then counts.
+  bool is_repeated() const { return certified_.is_repeated; }
 
   // Follows one execution of the run, on one block.
   class Execution {
@@ -47,7 +52,7 @@ class PhaseCorrection {
     Exposure exposure_;
     PassCorrection sampled_;
     std::optional<WideTensor> exact_;  // The running tensor, during wide passes.
-    std::optional<WideTensor> twin_;   // The same once more, during the job's first passes.
+    std::optional<WideTensor> twin_;   // The same once more, during the head.
   };
 
  private:
@@ -65,20 +70,22 @@ class PhaseCorrection {
 
   void apply_step(std::size_t step, const WideTensor& operand, std::uint64_t block,
                   WideTensor& tensor) const;
-  WideTensor make_operand(std::size_t step) const;
+  void make_operands();
+  WideTensor make(ValueId value);
   bool is_discarded(std::size_t pass) const;
 
   Context& context_;
   const Phase& phase_;
   const Certificate& certificate_;
-  const std::vector<StepAllowance>& allowances_;
+  const CertifiedPhase& certified_;
+  const bool is_first_;   // Of the certificate's phases.
   double all_steps_ = 0;  // Of the certificate.
   std::vector<Pass> passes_;
-  // The job's first wide passes are audited by doing them twice. Their checksums are those of plain
-  // passes, whose noise on such large entries would look like a fault that matters.
-  std::size_t repeated_passes_ = 0;
+  std::size_t head_passes_ = 0;
   std::deque<Step> steps_;
   std::once_flag made_operands_;
+  WideTensor first_input_;          // Whole, if this is the first phase.
+  bool operands_differed_ = false;  // When they were made twice.
 };
 
 }  // namespace harrow

@@ -16,7 +16,7 @@ ExactValues::ExactValues(const Plan& plan, LeafFile leaf_file)
 
 WideTensor ExactValues::make(ValueId value) {
   hang_detection::tick();
-  if (is_leaf(value)) return load(std::get<Load>(makers_[value]->action));
+  if (const auto* leaf = std::get_if<Load>(&makers_[value]->action)) return load(*leaf);
   const Phase& phase = std::get<Phase>(makers_[value]->action);
   WideTensor tensor = make(phase.input);
   if (!phase.summed_first.empty()) tensor = tensor.summed_over(phase.summed_first);

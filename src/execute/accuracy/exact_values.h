@@ -19,8 +19,6 @@ class ExactValues {
   // Of a replicated value that is made without blocks, in its layout. Any thread may ask.
   WideTensor make(ValueId value);
 
-  bool is_leaf(ValueId value) const { return std::holds_alternative<Load>(makers_[value]->action); }
-
  private:
   WideTensor load(const Load& load);
 

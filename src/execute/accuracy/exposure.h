@@ -15,9 +15,6 @@ namespace harrow {
 // The bias is at most the root of the variance, divided by this.
 inline constexpr double kDeviationsOfBias = 64;
 
-// Random roundings of up to this share of a step's noise are in the certificate already.
-inline constexpr double kAllowedRounding = 0.25;
-
 struct Exposure {
   // A word that nobody has written, which is 0, certifies nothing.
   static Exposure of(std::uint32_t word) {

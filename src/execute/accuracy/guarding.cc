@@ -89,6 +89,17 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
 
 PhaseGuard::~PhaseGuard() = default;
 
+bool PhaseGuard::repeats_blocks() const {
+  return guards_->audit && guards_->correction && guards_->correction->is_repeated() &&
+         is_corrected(context_);
+}
+
+// Each part of an output has the same share of its seal.
+void PhaseGuard::compare(const Magnitude& first, Magnitude& second) const {
+  if (first.seal != second.seal || first.exp2 != second.exp2)
+    settle(context_, AuditOutcome::kFailed, second);
+}
+
 void PhaseGuard::finish() {
   if (guards_->audit) guards_->audit->forget_operands();
 }

@@ -31,6 +31,10 @@ class PhaseGuard {
                std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                const std::function<void()>& before_writing, std::uint64_t block) const;
 
+  // Whether each block is to be executed twice. The caller then passes on both outputs' magnitudes.
+  bool repeats_blocks() const;
+  void compare(const Magnitude& first, Magnitude& second) const;
+
   // After the member's last block, if the phase may be executed again.
   void finish();
 

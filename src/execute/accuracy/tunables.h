@@ -63,10 +63,6 @@ inline constexpr std::size_t kMostListedProblems = 2048;
 // or two that narrow the margin 16 times or more.
 inline constexpr std::uint32_t kLeastFurtherRuns = 2;
 
-// For correcting.h. A circuit's first tensors have large entries, and rounding those even once
-// would take much of the tolerance. So they stay wide up to this size, which takes 256 KiB.
-inline constexpr std::uint64_t kMostElementsKeptWide = 1 << 13;
-
 // A certified run's checksums are held to what a fault could do in all but one in so many places of
 // a block. The margin is for a place's weight in the checksum, and for noise that hides a fault.
 inline constexpr double kRarityOfExposedPlaces = 1000, kMarginOfFaults = 4;

@@ -69,6 +69,7 @@ CompiledPhase::CompiledPhase(Context& context, const Phase& phase, const RunShap
       allowance_per_block_(
           allowance_for(cost.weighted_multiply_adds, cost.elements_moved + volume(shape.input))),
       input_elements_(volume(shape.input)),
+      output_elements_(volume(shape.output)),
       operands_(phase.steps.size()) {
   if (is_guarded(context) && !context.program.sectors_of(phase.result))
     guard_ = std::make_unique<PhaseGuard>(context, phase, shape, run_, stops);
@@ -187,8 +188,17 @@ void CompiledPhase::execute_replicated() {
   for (std::size_t i = 0; i < operands_.size(); ++i) {
     operands_[i] = values.replicated(phase_.steps[i].operand);
   }
-  execute_run({&values.replicated(phase_.input), 1}, operands_,
-              {&values.replicated(phase_.result), 1}, values.workspace(), context_.workers);
+  Part& result = values.replicated(phase_.result);
+  const auto execute_once = [&] {
+    execute_run({&values.replicated(phase_.input), 1}, operands_, {&result, 1}, values.workspace(),
+                context_.workers);
+    return result.magnitude;
+  };
+  const Magnitude first = execute_once();
+  if (guard_ && guard_->repeats_blocks()) {
+    execute_once();
+    guard_->compare(first, result.magnitude);
+  }
   if (context_.rank == 0) context_.stats.flops += flops_per_block_;
 }
 
@@ -316,8 +326,25 @@ void CompiledPhase::run_block(std::uint64_t block, BlockScratch& scratch, std::s
     scratch.operands.push_back(values.replicated(phase_.steps[i].operand));
     scratch.operands[i].data += values.bytes(operand_starts_[i](block));
   }
+  std::optional<Magnitude> first;
+  if (guard_ && guard_->repeats_blocks()) first = rehearse(block, scratch, output.size());
   execute_run(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers,
               before_writing, block);
+  if (first) guard_->compare(*first, output.front().magnitude);
+}
+
+// Runs the block into the staging area, and leaves it ready to be run again.
+Magnitude CompiledPhase::rehearse(std::uint64_t block, BlockScratch& scratch,
+                                  std::size_t parts) const {
+  const Values& values = context_.values;
+  std::byte* staging = scratch.workspace.data() + values.bytes(run_.output_staging());
+  std::vector<Part> output(parts);
+  for (std::size_t i = 0; i < parts; ++i)
+    output[i].data = staging + i * values.bytes(output_elements_ / parts);
+  execute_run(scratch.input, scratch.operands, output, scratch.workspace, scratch.workers, {},
+              block);
+  find_input(block, scratch);
+  return output.front().magnitude;
 }
 
 void CompiledPhase::execute_run(std::span<const Part> input, std::span<const Part> operands,

@@ -49,6 +49,7 @@ class CompiledPhase {
   void execute_run(std::span<const Part> input, std::span<const Part> operands,
                    std::span<Part> output, std::span<std::byte> workspace, Workers& workers,
                    const std::function<void()>& before_writing = {}, std::uint64_t block = 0) const;
+  Magnitude rehearse(std::uint64_t block, BlockScratch& scratch, std::size_t parts) const;
   void find_input(std::uint64_t block, BlockScratch& scratch) const;
   void end_block(std::uint64_t block);
   void release_input(std::uint64_t block);
@@ -62,7 +63,7 @@ class CompiledPhase {
   std::unique_ptr<PhaseGuard> guard_;
   double flops_per_block_;
   Seconds allowance_per_block_;
-  std::uint64_t input_elements_;  // Of one block.
+  std::uint64_t input_elements_, output_elements_;  // Of one block.
 
   // From a block's number to where its part of a replicated value starts.
   Projection input_start_;

@@ -34,9 +34,10 @@ std::set<CheckpointId> keep_checkpoints(GoingOn& going_on, const schedule::Manif
   return kept;
 }
 
-Plan plan_from(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
-               const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop) {
-  GoingOn going_on(old);
+Plan plan_from(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
+               const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
+               std::stop_token stop) {
+  GoingOn going_on(old, leaves);
   const std::set<CheckpointId> kept = keep_checkpoints(going_on, manifests);
   const auto make = [&](const ClusterProfile& profile) {
     return going_on.plan_for(profile, {kTimeToLayOutAgain, stop});
@@ -121,11 +122,12 @@ void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed
       fresh.work / old.work);
 }
 
-Plan plan_to_go_on(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
-                   const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop) {
+Plan plan_to_go_on(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
+                   const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
+                   std::stop_token stop) {
   const auto [furthest, narrow] = schedule::choices_among(manifests);
   const auto go_on_from = [&](const schedule::Manifests& chosen) {
-    Plan plan = plan_from(old, chosen, need, census, heirs, stop);
+    Plan plan = plan_from(old, leaves, chosen, need, census, heirs, stop);
     for (const Manifest& manifest : std::views::values(manifests)) heirs.try_emplace(manifest.id);
     return plan;
   };

@@ -3,6 +3,7 @@
 
 #include <stop_token>
 
+#include "network/leaf_file.h"
 #include "node/accept/cluster_census.h"
 #include "schedule/coordinator/claim.h"
 #include "schedule/passing_on.h"
@@ -29,7 +30,8 @@ void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed
 // none fits, if a run would lose its work, or if a need for more speed is not met. It changes only
 // the times of `old`. If a cluster that has shrunk cannot take the furthest checkpoints, it goes on
 // from their narrow stand-ins.
-Plan plan_to_go_on(Plan& old, const schedule::Manifests& manifests, const PlanNeed& need,
-                   const ClusterCensus& census, schedule::Heirs& heirs, std::stop_token stop);
+Plan plan_to_go_on(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
+                   const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
+                   std::stop_token stop);
 
 }  // namespace harrow

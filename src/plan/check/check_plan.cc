@@ -265,7 +265,8 @@ void check_certificate(const Plan& plan) {
   const Program& program = plan.program;
   require(plan.checks.audited && !plan.checks.narrow && plan.slices == 1 && !plan.sampling &&
               program.element == ElementType::kComplex128 && program.sector_phases.empty() &&
-              program.readings.empty() && std::isfinite(plan.certificate->log2_unit),
+              program.readings.empty() && std::isfinite(plan.certificate->log2_unit) &&
+              plan.certificate->pace >= 1,
           "the plan cannot have a certificate");
   const auto& certified = plan.certificate->phases;
   require(certified.contains(program.result), "the result is not certified");
@@ -279,11 +280,14 @@ void check_certificate(const Plan& plan) {
               "a certified plan has blocks in an operand");
       continue;
     }
-    require(phase && found->second.size() == steps_with_first_sum(*phase),
-            "a certificate lacks a step");
-    for (const auto& [log2_environment, noise, least_weight] : found->second) {
+    const std::vector<StepAllowance>& steps = found->second.steps;
+    require(phase && steps.size() == steps_with_first_sum(*phase), "a certificate lacks a step");
+    require(found->second.head_steps <= steps.size() &&
+                (found->second.head_steps > 0 || certified.contains(phase->input)),
+            "a certificate does not begin with its head");
+    for (const auto& [log2_environment, noise, least_weight, rounding] : steps) {
       require(std::isfinite(log2_environment) && noise >= 0 && noise <= 1 &&
-                  least_weight >= kLeastWeight && least_weight <= 1,
+                  least_weight >= kLeastWeight && least_weight <= 1 && rounding >= 0,
               "a certificate has a wrong figure");
     }
   }
@@ -323,7 +327,9 @@ void check_plan(const Plan& plan) {
           "the number of threads is wrong");
   require(1 <= program.slices_at_once && program.slices_at_once <= kMostThreads / program.threads,
           "the number of slices at once is wrong");
-  require(program.cache_bytes <= kMostElements, "the caches are too large");
+  require(std::max({program.cache_bytes, program.correction_bytes.shared,
+                    program.correction_bytes.per_block}) <= kMostElements,
+          "the caches are too large");
   require(1 <= plan.min_nodes && plan.min_nodes <= plan.gang_size, "the gang's size is wrong");
   check_prediction(plan.prediction);
   for (const Operation& operation : program.operations) {

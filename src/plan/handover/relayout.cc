@@ -74,7 +74,7 @@ Plan with_layout(const Plan& old, Plan layout) {
 
 bool can_hand_over(const Plan& plan) {
   return plan.slices == 1 && !plan.sampling && plan.program.environments.empty() &&
-         !plan.certificate && handover::lineage_of(plan);
+         handover::lineage_of(plan);
 }
 
 Relayout::Relayout(const Plan& old) : old_(old), lineage_(required_lineage(old)) {

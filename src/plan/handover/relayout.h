@@ -13,7 +13,7 @@
 
 namespace harrow {
 
-// It must have one slice, one output and no proof, which would hold for its own program alone.
+// It must have one slice and one output.
 bool can_hand_over(const Plan& plan);
 
 class Relayout {

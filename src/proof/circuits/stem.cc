@@ -6,7 +6,9 @@
 
 #include "base/hang_detection/tick.h"
 #include "plan/geometry.h"
+#include "plan/liveness.h"
 #include "proof/circuits/tunables.h"
+#include "tensor/correction/sampling.h"
 #include "tensor/passes/pass_plan.h"
 
 namespace harrow::proof {
@@ -85,7 +87,10 @@ class Cut {
 class Walk {
  public:
   Walk(const Network& network, const Program& program, const TimeOrder& order)
-      : program_(program), cut_(network, program, order), makers_(program.values.size()) {}
+      : program_(program),
+        cut_(network, program, order),
+        makers_(program.values.size()),
+        lifetimes_(program) {}
 
   std::optional<Stem> run() {
     for (const Operation& operation : program_.operations) {
@@ -115,9 +120,16 @@ class Walk {
     const RunPlan passes(shape, program_.threads_per_run(phase));
     const Value& input = program_.values[phase.input];
     Modes modes = followed_by(input.block_modes, input.modes);
-    std::size_t done = 0;
-    operand_elements_ = 0;
+    const std::size_t number = makers_[phase.result] - program_.operations.data();
+    StemPhase own{.result = phase.result,
+                  .first_step = stem_.steps.size(),
+                  .is_blocked = !phase.block_modes.empty(),
+                  .runs_with_next = runs_with_next(program_, number, lifetimes_)};
+    const auto in_block = [&](const Modes& some) {
+      return static_cast<double>(volume(without(some, phase.block_modes)));
+    };
     const auto add = [&](const Modes& operand, const Modes& summed, const PassPlan& pass) {
+      const double before = in_block(modes), columns = in_block(without(operand, modes));
       modes = followed_by(modes, without(operand, modes));
       const auto multiply_adds =
           static_cast<double>(volume(followed_by(modes, without(phase.block_modes, modes))));
@@ -126,43 +138,44 @@ class Walk {
       cut_.log2_rms += std::log2(terms) / 2;
       const std::optional<double> environment = cut_.log2_environment(modes);
       if (!environment || std::abs(*environment) > kMostLog2) return false;
-      stem_.steps.push_back({phase.result, *environment, cut_.log2_rms, terms, multiply_adds,
-                             pass.kind == PassKind::kTile});
+      const bool is_tiled = pass.kind == PassKind::kTile;
+      stem_.steps.push_back({*environment, cut_.log2_rms, terms, multiply_adds,
+                             std::max(before, in_block(modes)), is_tiled});
+      // For sampling, each matrix is filled up to whole rows.
+      const double filled = is_tiled ? std::ceil(columns / kColumnsInRow) * kColumnsInRow : columns;
+      own.operand_bytes += kBytesPerExactOperand + kBytesPerWideElement * filled / columns *
+                                                       static_cast<double>(volume(operand));
       return true;
     };
-    std::uint64_t elements = volume(shape.input);
-    double untiled = 0;
+    std::size_t done = 0;
     for (const PassPlan& pass : passes.passes()) {
       hang_detection::tick();
-      if (pass.kind != PassKind::kTile) {
-        untiled =
-            std::max<double>(untiled, phase.blocks_at_once * (elements + pass.output_elements));
-      }
-      elements = pass.output_elements;
-      if (!pass.has_operands) {
-        if (!phase.summed_first.empty() && !add({}, phase.summed_first, pass)) return false;
-        continue;
-      }
-      for (const Absorb& step : std::span(phase.steps).subspan(done, pass.steps.size())) {
+      if (!pass.has_operands && phase.summed_first.empty()) continue;
+      if (!pass.has_operands && !add({}, phase.summed_first, pass)) return false;
+      const std::size_t count = pass.has_operands ? pass.steps.size() : 0;
+      for (const Absorb& step : std::span(phase.steps).subspan(done, count)) {
         if (!take_operand(step.operand) ||
             !add(program_.values[step.operand].modes, step.summed, pass)) {
           return false;
         }
+        own.making_bytes =
+            std::max(own.making_bytes, kWideTensorsAtOnce * kBytesPerWideElement * most_elements_);
       }
-      done += pass.steps.size();
+      done += count;
+      stem_.steps.back().ends_pass = true;
     }
-    stem_.phases.push_back(phase.result);
-    stem_.most_wide_elements = std::max(stem_.most_wide_elements, operand_elements_ + untiled);
+    own.end_step = stem_.steps.size();
+    stem_.phases.push_back(own);
     return true;
   }
 
   bool take_operand(ValueId operand) {
-    double most_elements = 0;
+    most_elements_ = 0;
     for (std::vector<ValueId> left{operand}; !left.empty();) {
       const ValueId id = left.back();
       left.pop_back();
       if (program_.values[id].blocked()) return false;
-      most_elements = std::max<double>(most_elements, volume(program_.values[id].modes));
+      most_elements_ = std::max<double>(most_elements_, volume(program_.values[id].modes));
       const Phase* phase = phase_of(*makers_[id]);
       if (!phase) {
         if (!cut_.take(std::get<Load>(makers_[id]->action).leaf)) return false;
@@ -176,19 +189,19 @@ class Walk {
         modes = followed_by(modes, without(program_.values[step.operand].modes, modes));
         stem_.multiply_adds_of_operands += static_cast<double>(volume(modes));
         modes = without(modes, step.summed);
-        most_elements = std::max<double>(most_elements, volume(modes));
+        most_elements_ = std::max<double>(most_elements_, volume(modes));
         cut_.log2_rms += std::log2(volume(step.summed)) / 2;
       }
     }
-    operand_elements_ += most_elements;
     return true;
   }
 
   const Program& program_;
   Cut cut_;
   std::vector<const Operation*> makers_;  // By value.
+  const Lifetimes lifetimes_;
   Stem stem_;
-  double operand_elements_ = 0;  // Of the phase in hand.
+  double most_elements_ = 0;  // Of any tensor from which the last operand is made.
 };
 
 }  // namespace

@@ -118,13 +118,14 @@ WideTensor WideTensor::summed_over(const Modes& summed) const {
   return absorbing(of(summed, ones), {summed, Layout::dense(summed).strides, summed});
 }
 
-WideTensor WideTensor::laid_out(const Modes& layout) const {
-  WideTensor result{layout, std::vector<wide::Number>(numbers.size()), exp2, error};
+WideTensor WideTensor::laid_out(const Modes& layout, std::uint64_t start) const {
+  WideTensor result{layout, std::vector<wide::Number>(2 * volume(layout)), exp2, error};
   const Layout own = Layout::dense(modes);
   const Loops loops = loops_over(layout, {&own});
   Odometer at(loops);
-  for (std::size_t i = 0; i < numbers.size(); i += 2, at.advance())
-    std::copy_n(&numbers[2 * at[0]], 2, &result.numbers[i]);
+  for (std::size_t i = 0; i < result.numbers.size(); i += 2, at.advance())
+    std::copy_n(&numbers[2 * (start + at[0])], 2, &result.numbers[i]);
+  if (result.numbers.size() < numbers.size()) bring_to_one(result);
   return result;
 }
 

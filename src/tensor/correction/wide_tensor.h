@@ -21,12 +21,16 @@ struct WideTensor {
   WideTensor absorbing(const WideTensor& operand, const RunStep& step,
                        std::uint64_t start = 0) const;
   WideTensor summed_over(const Modes& summed) const;
-  WideTensor laid_out(const Modes& layout) const;
+  // With fewer modes, it is the part that begins at the element `start`.
+  WideTensor laid_out(const Modes& layout, std::uint64_t start = 0) const;
 
   // Rounds each number up or down, such that its mean is this one's, and gives the parts their new
   // extent. Returns the base 2 logarithm of half the largest gap between two such neighbours.
   double round_into(const Layout& layout, std::span<Part> parts, const Dither& coins) const;
 
+  bool is_same_as(const WideTensor& other) const {
+    return exp2 == other.exp2 && numbers == other.numbers;
+  }
   double norm() const;  // No less than the Frobenius norm.
 
   Modes modes;

@@ -89,7 +89,8 @@ PackedOperands FusedPass::pack_all(const PassData& data) const {
     PackedOperand& packed = operands.emplace_back(
         PackedOperand{.magnitude = with_exponent(level, level.exp2 + level_log2() + shift),
                       .elements = free + terms * sizeof(double),
-                      .weights = reinterpret_cast<double*>(free)});
+                      .weights = reinterpret_cast<double*>(free),
+                      .is_corrected = data.watch && data.watch->correction});
     free = packed.elements +
            round_up(room_for_matrix(data.element, packed_elements(i)), sizeof(double));
 

@@ -58,7 +58,7 @@ double TilePass::pack(ElementType type, std::size_t index, const Part& operand,
     packed.zeros =
         generated::zeros_of(packed.type, packed.elements, matrices, matrix_bytes / size_of(type));
   }
-  if (step.seed_for_three && !is_real(packed.type) &&
+  if (step.seed_for_three && !packed.is_corrected && !is_real(packed.type) &&
       packed.care.at_least() != Summation::kLifted) {
     packed.shared = kernels.prepare_three(packed.elements, matrices * step.column_offsets.size(),
                                           step.inner, *step.seed_for_three);

@@ -29,6 +29,8 @@ struct PackedOperand {
   std::int64_t level_log2 = 0;  // It was packed so much larger than the tile's growth asks.
   std::int64_t boost_log2 = 0;  // The step's output is enlarged by this power of two.
   generated::Zeros zeros;
+  // Its worst error with three multiplications would take five times as many samples to correct.
+  bool is_corrected = false;
 };
 using PackedOperands = boost::container::static_vector<PackedOperand, kStepsPerPass>;
 
