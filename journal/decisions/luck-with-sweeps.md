@@ -37,7 +37,7 @@ So a sweep is now repaired again until that has failed twice in a row. These are
 | 3 | 1.2 | 1.78 | 2.03 | 0 |
 
 Those plans have 4e10 to 1.7e11 flops, but the rule was chosen on them. **Of 48 other seeds, three were still over 3e11, and one had 1.3e12.** So luck is rarer, and not gone.
-Only this one network was tried. The 20 compact, kicked and Trotter circuits of the nights kept their plans and their planning times.
+The first sweeps of that last seed differed only 2.7 times, so it drew no more. The other two ran out of their share. Only this one network was tried. The 20 compact, kicked and Trotter circuits of the nights kept their plans and their planning times.
 
 ## A very long strip
 

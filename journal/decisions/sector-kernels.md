@@ -52,6 +52,8 @@ All together, with the seconds of the answer and its check:
 
 The replay's numbers are random, so its checks mostly screen their rows where real states lift them.
 
+Two clusters of 24 nodes then ran seven full jobs side by side, checked: `lattice-02`, `-03`, `-09`, `-10` and `-13`, `deep-01` and `deep-05`. With planning and exchanges, their nodes took 207 processor seconds before and 167 after, a gain of 1.24. All answers were right.
+
 ## The mirror on a busy cluster
 
 In a physical night, `ground-d3` and `ground-d4` did their dense flops, though `harrow plan` gave them [their mirrors](mirror-for-speed.md). With six jobs or more, a plan is shaped for a sixteenth of the cores, and then predicted for all of them.
@@ -75,6 +77,7 @@ Those two real states, checked, on 20 nodes with AVX2, take 182 s of computing b
 
 Generated plain sums have the portable kernel's bits for every length and ten widths, and the lifted ones pass the tests of the portable ones.
 With kernels generated for every pass, every job trying other tiles, and tiles filled down to two lanes, the tests of random symmetric networks passed with AVX2 and `HARROW_SYMMETRIC_CASES=100`. So did those against symmray and of shrunk sectors.
+The 22 small jobs in sectors were right on 44 nodes with three kills. The accuracy trials were not run.
 
 ## What remains
 
