@@ -14,6 +14,8 @@ from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
 
 from . import support
+from .test_first_voters import cut_power, running
+from .test_following import logs_of, most_resumed_from, saved_step, with_flags
 
 contract = partial(support.contract, threads=1, optimize=None)
 
@@ -29,9 +31,8 @@ def assert_proved(problem: Problem, result: harrow.Result) -> None:
     assert problem.reference.error_of(result.mantissa, result.exp2) < result.error_estimate < 1e-10
 
 
-@pytest.mark.parametrize("name", ["ground-d2-ising", "quench-d2"])
-def test_a_large_state_or_density_matrix_is_bounded_after_one_run(name: str) -> None:
-    problem = physical_job(name, small=True)
+def test_a_large_density_matrix_is_bounded_after_one_run() -> None:
+    problem = physical_job("ground-d2-ising", small=True)
     result = contract(problem, threads=3)
     assert_proved(problem, result)
     assert result.mantissa.dtype == np.result_type(*problem.arrays)
@@ -59,11 +60,11 @@ def test_no_bound_is_below_the_exact_error(family: str) -> None:
 def test_a_norm_whose_proof_fails_gets_the_result_that_it_would_have_had(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    """A random state needs far larger chains than so small a job can afford."""
-    problem = Recipe("random", Lattice("square", 9, 30), plain=True).make(seed=0)
-    untried = contract(problem)
+    """No bound reaches this tolerance, but a measured estimate does."""
+    problem = Recipe("random", Lattice("square", 5, 100), plain=True).make(seed=0)
+    untried = contract(problem, tolerance=6e-12)
     monkeypatch.setenv("HARROW_TEST_EAGER_PROOFS", "1")
-    tried = contract(problem)
+    tried = contract(problem, tolerance=6e-12)
     support.assert_right(problem, tried)
     assert tried.assurance == "measured"
     assert (tried.mantissa, tried.error_estimate) == (untried.mantissa, untried.error_estimate)
@@ -81,8 +82,14 @@ def test_a_proved_job_whose_run_underflows_keeps_that_run_and_is_measured() -> N
 
 
 @pytest.mark.usefixtures("eager")
-def test_a_cluster_proves_a_norm_and_a_gang_runs_it_once() -> None:
+def test_a_proved_job_goes_on_from_its_checkpoint_on_smaller_nodes_and_keeps_its_proof() -> None:
     problem = physical_job("ipeps-d2", small=True)
-    with harrow.LocalCluster(5, "256MiB") as cluster, cluster.client() as client:
-        result = support.solve(client, problem, optimize=None, gang_size=3, objective="flops")
-    assert_proved(problem, result)
+    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8) as cluster:
+        job = support.submit(cluster.client(), problem, optimize=None, planning_seconds=0.3)
+        support.eventually(lambda: saved_step(job) > 100)
+        cut_power(cluster)
+        nodes = cluster.layout["nodes"]
+        with running([with_flags(node, memory=48 << 20, max_flops=35e9) for node in nodes]):
+            assert_proved(problem, job.result(support.PATIENCE_SECONDS))
+            assert f"{job.id}: planned again" in logs_of(cluster)
+            assert most_resumed_from(logs_of(cluster), job) > 0

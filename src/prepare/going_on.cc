@@ -74,7 +74,7 @@ bool GoingOn::pass_noise_on(Plan& fresh) const {
 
 Plan GoingOn::plan_for(const ClusterProfile& profile, const Deadline& deadline) const {
   Plan plan = lay_out(profile, deadline);
-  plan.norm_proof.reset();  // Its one run is then checked by a second.
+  plan.norm_proof.reset();  // Until prove_again(). Without it, a second run checks the first.
   Checks& checks = plan.checks;
   if (checks.rounding_bound > 0) {
     // A run may meet roundings of both programs. Each bound is n u / (1 - 2 n u).

@@ -8,7 +8,6 @@
 #include "network/norms/real_leaves.h"
 #include "network/norms/small_tensor.h"
 #include "prepare/tunables.h"
-#include "proof/gauge.h"
 #include "proof/norm_bound.h"
 
 namespace harrow {
@@ -57,9 +56,15 @@ double least_flops(const TrueNorm& norm) {
   return is_eager() ? 0 : flops;
 }
 
+struct Candidate {
+  TrueNorm norm;
+  Seconds time{};  // These two are rough.
+  double flops = 0;
+};
+
 // None if a run in this form does not fit, or is too short to pay for a proof.
-std::optional<Seconds> rough_time(const Network& given, const TrueNorm& norm,
-                                  const Submission& submission, const Planning& planning) {
+std::optional<Candidate> weigh(const Network& given, TrueNorm norm, const Submission& submission,
+                               const Planning& planning) {
   if (!fits(norm, memory_of_proof(planning))) return std::nullopt;
   PlanOptions options = plan_options(submission.plan, given);
   options.share = planning.share;
@@ -75,21 +80,18 @@ std::optional<Seconds> rough_time(const Network& given, const TrueNorm& norm,
       2 * elements * sizeof(Complex) > planning.room_for_leaves(rough.fewest_nodes)) {
     return std::nullopt;
   }
-  return rough.time + elements * kLeafElementTime;
+  return Candidate{std::move(norm), rough.time + elements * kLeafElementTime, rough.flops};
 }
 
 // With bonds of 2 every good plan merges the sites.
-std::optional<TrueNorm> fastest_form(const Network& given, const norms::RealForm& merged,
-                                     const Submission& submission, const Planning& planning) {
-  std::optional<TrueNorm> best;
-  Seconds least = Seconds::max();
+std::optional<Candidate> fastest_form(const Network& given, const norms::RealForm& merged,
+                                      const Submission& submission, const Planning& planning) {
+  std::optional<Candidate> best;
   for (const Layers layers : {Layers::kMerged, Layers::kApart}) {
     std::optional<TrueNorm> norm = proof::true_norm_of(given, merged, layers);
     if (!norm || (layers == Layers::kApart && !has_large_bonds(norm->graph))) continue;
-    const std::optional<Seconds> time = rough_time(given, *norm, submission, planning);
-    if (!time || *time >= least) continue;
-    best = std::move(norm);
-    least = *time;
+    std::optional<Candidate> one = weigh(given, std::move(*norm), submission, planning);
+    if (one && (!best || one->time < best->time)) best = std::move(one);
   }
   return best;
 }
@@ -116,6 +118,10 @@ std::vector<double> read_real_leaf(LeafReader& leaves, std::size_t leaf) {
   return entries;
 }
 
+proof::PositiveSites::ReadLeaf reading(LeafReader& leaves) {
+  return [&leaves](norms::TensorId leaf) { return read_real_leaf(leaves, leaf); };
+}
+
 }  // namespace
 
 ProvableNorm::ProvableNorm(TrueNorm norm, const Path& folder, const Submission& submission,
@@ -134,14 +140,15 @@ std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const Lea
       !find_problem_axes(network).empty()) {
     return std::nullopt;
   }
-  std::optional<TrueNorm> norm;
-  {
-    LeafReader leaves(leaf_file);
-    const auto merged =
-        norms::merged_form(network, leaves, norms::Purpose::kValue, memory_of_proof(planning));
-    if (merged) norm = fastest_form(network, *merged, submission, planning);
-  }
-  if (!norm) return std::nullopt;
+  const Bytes memory = memory_of_proof(planning);
+  LeafReader leaves(leaf_file);
+  auto merged = norms::merged_form(network, leaves, norms::Purpose::kValue, memory);
+  auto best = merged ? fastest_form(network, *merged, submission, planning) : std::nullopt;
+  if (!merged || !best) return std::nullopt;
+  const auto gauge = proof::choose_gauge(network, leaves, *merged, best->norm, memory);
+  merged.reset();
+  const bool is_patient = best->flops >= kFlopsOfPatientProof || is_eager();
+  if (!gauge || (gauge->dominance < kLeastDominance && !is_patient)) return std::nullopt;
   // The sectors of any factor but Z2 gain more than a proof does.
   const std::optional<Symmetry> symmetry =
       is_eager() ? std::nullopt : with_symmetry(submission.plan, network, leaf_file).found_symmetry;
@@ -149,19 +156,20 @@ std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const Lea
   if (symmetry && std::ranges::any_of(symmetry->charges.group.orders, is_large))
     return std::nullopt;
 
-  ProvableNorm found(std::move(*norm), leaf_file.path.parent_path(), submission, planning);
+  ProvableNorm found(std::move(best->norm), leaf_file.path.parent_path(), submission, planning);
   found.has_rival_ = !is_eager() && (symmetry || has_large_bonds(found.norm_.graph));
   if (!is_real(network.element)) {
     found.complex_result_ = found.norm_.source.has_imaginary_part ? ComplexResult::kBothParts
                                                                   : ComplexResult::kRealPart;
   }
-  if (!found.write_leaves(network, leaf_file)) return std::nullopt;
+  if (!found.write_leaves(network, leaf_file, *gauge)) return std::nullopt;
   return found;
 } catch (const Refused&) {
   return std::nullopt;
 }
 
-bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file) {
+bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file,
+                                const proof::Gauge& gauge) {
   const TemporaryFolder folder(scratch_->path());
   const LeafFile source_file = LeafFile::fresh(folder.path() / "source");
   if (!norms::write_leaves(given, given_file, std::exchange(norm_.source, {}), source_file,
@@ -173,50 +181,87 @@ bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file
     return read_real_leaf(source, leaf / norm_.leaves_per_site());
   });
   LeafWriter writer(leaves_);
-  const bool is_written = proof::write_gauged_leaves(sites, [&](const std::vector<double>& leaf) {
-    writer.append(std::vector<Complex>(leaf.begin(), leaf.end()));
-    writer.end_tensor();
-  });
+  const bool is_written =
+      proof::write_gauged_leaves(sites, gauge, [&](const std::vector<double>& leaf) {
+        writer.append(std::vector<Complex>(leaf.begin(), leaf.end()));
+        writer.end_tensor();
+      });
   writer.finish();
   return is_written;
 }
 
 std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file,
                                               const std::optional<Prediction>& rival) const try {
+  const Seconds most_work =
+      rival ? rival->work * (kWorkOfCheckedRuns / kWorkOfProvedRun) : Seconds::max();
+  std::optional<Plan> plan = plan_one_run(std::nullopt, most_work);
+  std::optional<proof::Sweep> sweep = plan ? proof::sweep_of(norm_, plan->program) : std::nullopt;
+  if (!plan || !sweep) return std::nullopt;
+  double flops = flops_for_proof(*plan);
+  if (!prove(*plan, *sweep, flops)) {
+    // A good order joins whole corners at once, by sums so long that they may spoil the bound.
+    const Seconds work = std::exchange(plan, std::nullopt)->prediction.work;
+    plan = plan_one_run(proof::flattened(norm_, *sweep),
+                        std::min(most_work, kMostGrowthByFlattening * work));
+    sweep = plan ? proof::sweep_of(norm_, plan->program) : std::nullopt;
+    if (!plan || !sweep || !prove(*plan, *sweep, flops)) return std::nullopt;
+  }
+  leaf_file.replace_with(leaves_);
+  // This form may lose digits that the usual one keeps, so only that one may raise an alarm.
+  return PreparedJob{std::move(*plan), PlanConstraints{.unproved = true}};
+} catch (const Refused&) {
+  return std::nullopt;
+}
+
+std::optional<Plan> ProvableNorm::plan_one_run(std::optional<SsaPath> path,
+                                               Seconds most_work) const {
   PlanRequest request = submission_.plan;
   request.symmetry = false;
+  request.path = std::move(path);
   Plan plan = find_plan(norm_.network, request, planning_);
   plan.complex_result = complex_result_;
   const auto checks_for = [&](const Plan& one) {
     return checks_for_one_run(one, submission_.accuracy);
   };
   plan = finish_plan(std::move(plan), checks_for, submission_, planning_);
-  if (!plan.checks.audited || (rival && plan.prediction.work * kWorkOfProvedRun > rival->work))
-    return std::nullopt;
-  plan.norm_proof = prove(plan);
-  if (!plan.norm_proof) return std::nullopt;
-  leaf_file.replace_with(leaves_);
-  // This form may lose digits that the usual one keeps, so only that one may raise an alarm.
-  return PreparedJob{std::move(plan), PlanConstraints{.unproved = true}};
-} catch (const Refused&) {
-  return std::nullopt;
+  if (!plan.checks.audited || plan.prediction.work > most_work) return std::nullopt;
+  return plan;
 }
 
-std::optional<NormProof> ProvableNorm::prove(const Plan& plan) const {
-  const std::optional<proof::Sweep> sweep = proof::sweep_of(norm_, plan.program);
-  if (!sweep) return std::nullopt;
+bool ProvableNorm::prove(Plan& plan, const proof::Sweep& sweep, double& flops) const {
   LeafReader leaves(leaves_);
-  const proof::PositiveSites sites(
-      norm_, [&](norms::TensorId leaf) { return read_real_leaf(leaves, leaf); });
+  const proof::PositiveSites sites(norm_, reading(leaves));
   Workers workers(planning_.proof_threads);
-  proof::Means means{workers, memory_of_proof(planning_), flops_for_proof(plan), planning_.stop};
-  planning_.allow(Seconds(means.flops / kSlowestRateOfProof));
+  proof::Means means{workers, memory_of_proof(planning_), flops, planning_.stop};
+  planning_.allow(Seconds(flops / kSlowestRateOfProof));
   const AccuracyGoal& goal = plan.checks.goal;
   const auto allowance = [&](double log2_largest) {
     return std::max(std::log2(goal.tolerance / kMarginOfProof) + log2_largest,
                     std::log2(goal.atol / kMarginOfProof) + static_cast<double>(goal.atol_exp2));
   };
-  return proof::prove_norm(sites, *sweep, allowance, means);
+  plan.norm_proof = proof::prove_norm(sites, sweep, allowance, means);
+  flops = means.flops;
+  return plan.norm_proof.has_value();
+}
+
+std::optional<NormProof> prove_again(const Plan& fresh, const Plan& old, const LeafFile& leaf_file,
+                                     Bytes memory, std::stop_token stop) {
+  if (!old.norm_proof) return std::nullopt;
+  const NormProof& earlier = *old.norm_proof;
+  const TrueNorm norm{.graph = earlier.graph,
+                      .sites = earlier.sites,
+                      .layers = earlier.has_layers_apart ? Layers::kApart : Layers::kMerged,
+                      .network = old.network};
+  const auto before = proof::sweep_of(norm, old.program);
+  std::optional<proof::Sweep> sweep = proof::sweep_of(norm, fresh.program);
+  if (!before || !sweep) return std::nullopt;
+  LeafReader leaves(leaf_file);
+  Workers workers(1);
+  proof::Means means{workers, memory, kRateOfProof * kMostTimeOfProof.count(), std::move(stop)};
+  return proof::prove_with_bond(
+      {norm, reading(leaves)},
+      proof::going_on_from(std::move(*sweep), before->leaves, earlier.roundings), earlier.bond,
+      earlier.log2_allowed, means);
 }
 
 }  // namespace harrow

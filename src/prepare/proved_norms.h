@@ -2,7 +2,8 @@
 #pragma once
 
 #include "prepare/planning.h"
-#include "proof/true_norm.h"
+#include "proof/gauge.h"
+#include "proof/sweep.h"
 
 namespace harrow {
 
@@ -25,8 +26,9 @@ class ProvableNorm {
   ProvableNorm(proof::TrueNorm norm, const Path& folder, const Submission& submission,
                const Planning& planning);
 
-  bool write_leaves(const Network& given, const LeafFile& given_file);
-  std::optional<NormProof> prove(const Plan& plan) const;
+  bool write_leaves(const Network& given, const LeafFile& given_file, const proof::Gauge& gauge);
+  std::optional<Plan> plan_one_run(std::optional<SsaPath> path, Seconds most_work) const;
+  bool prove(Plan& plan, const proof::Sweep& sweep, double& flops) const;
 
   proof::TrueNorm norm_;
   const Submission& submission_;
@@ -36,5 +38,10 @@ class ProvableNorm {
   ComplexResult complex_result_ = ComplexResult::kNone;
   bool has_rival_ = false;
 };
+
+// The proof of `old` for `fresh`, another layout of the same steps, and for any run that has had
+// both. None if `old` has none, or if it no longer holds.
+std::optional<NormProof> prove_again(const Plan& fresh, const Plan& old, const LeafFile& leaf_file,
+                                     Bytes memory, std::stop_token stop = {});
 
 }  // namespace harrow

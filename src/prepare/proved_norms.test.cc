@@ -2,6 +2,7 @@
 
 #include "execute/accuracy/accuracy.h"
 #include "execute/testing/executor_test.h"
+#include "prepare/going_on.h"
 #include "prepare/prepare_job.h"
 #include "proof/testing/lattices.h"
 #include "tensor/guards/run_audit.h"
@@ -99,15 +100,14 @@ class ProvedNorm : public ExecutorTest {
   ProvedNorm() { setenv("HARROW_TEST_EAGER_PROOFS", "1", 1); }
   ~ProvedNorm() override { unsetenv("HARROW_TEST_EAGER_PROOFS"); }
 
-  // A gang of one takes in the leaves one by one.
   PreparedJob prove(const proof::Example& example, double tolerance, Rank gang = 1) {
     leaves_ = LeafFile::fresh(problem_.leaf_file);
     std::filesystem::remove(leaves_.path);
     proof::write_leaves(example, leaves_);
-    ClusterProfile profile{.nodes = gang};
-    const auto search = [&](const Network& network, const PlanRequest&) {
-      PlanOptions options{.gang_size = gang};
-      if (gang == 1) options.path = norms::sweep(network.inputs.size());
+    const ClusterProfile profile{.nodes = gang};
+    const auto search = [&](const Network& network, const PlanRequest& request) {
+      PlanOptions options{.path = request.path, .gang_size = gang};
+      if (gang == 1 && !request.path) options.path = path_(network.inputs.size());
       return make_plan(network, profile, options);
     };
     const Planning planning{.search = search,
@@ -131,6 +131,7 @@ class ProvedNorm : public ExecutorTest {
 
   Problem problem_{1};  // Only for its files.
   LeafFile leaves_{Path()};
+  std::function<SsaPath(std::size_t)> path_ = norms::sweep;  // For a gang of one.
 };
 
 // In the user's gauge, the second state's entries that matter are far smaller than the largest.
@@ -177,6 +178,46 @@ TEST_F(ProvedNorm, ARunThatMissesAThresholdIsKeptAndAsksForItsCheck) {
     std::ranges::fill(strict.norm_proof.value().log2_gaps.at(result_of(operation)), -1e6);
     run_gang(problem_, strict, 3, {task});
     EXPECT_EQ(std::get<NextRun>(verdict_on(strict, task)).run, 1);
+  }
+}
+
+// Its last step would be one sum of 4^7 terms.
+TEST_F(ProvedNorm, AnOrderWhoseLongSumsSpoilTheBoundIsFlattened) {
+  path_ = [](std::size_t leaves) {
+    SsaPath path;
+    std::array<std::size_t, 2> halves{0, leaves - 1};
+    for (std::size_t next = 1; next < leaves / 2; ++next) {
+      for (const std::size_t half : {0, 1}) {
+        path.emplace_back(halves[half], half == 0 ? next : leaves - 1 - next);
+        halves[half] = leaves + path.size() - 1;
+      }
+    }
+    path.emplace_back(halves[0], halves[1]);
+    return path;
+  };
+  const proof::Example state = proof::lattice({7, 6}, Kind::kDecaying, 1);
+  const auto most_roundings = [&](double tolerance) {
+    return std::ranges::max(prove(state, tolerance).plan.norm_proof.value().roundings);
+  };
+  EXPECT_GT(most_roundings(1e-6), 1 << 14);
+  EXPECT_LT(most_roundings(1e-12), 100);
+}
+
+TEST_F(ProvedNorm, AProofFollowsItsJobToOtherLayoutsAndCoversTheStepsOfAll) {
+  Plan plan = prove(proof::lattice({8, 10}, Kind::kDecaying, 1), 1e-10, 3).plan;
+  const RangeTask task = all_ranges(problem_, plan).front();
+  for (const Rank gang : {1, 5}) {
+    ClusterProfile profile{.nodes = gang};
+    profile.rates.flops_per_core = 1e4;
+    Plan fresh = GoingOn(plan).plan_for(profile);
+    run_gang(problem_, decode_plan(encode_plan(fresh)), gang, {task});
+    EXPECT_EQ(std::get<NextRun>(verdict_on(fresh, task)).run, 1);
+
+    fresh.norm_proof = prove_again(fresh, plan, leaves_, GiB);
+    EXPECT_GT(fresh.norm_proof.value().log2_error, plan.norm_proof.value().log2_error);
+    plan = decode_plan(encode_plan(fresh));
+    run_gang(problem_, plan, gang, {task});
+    EXPECT_EQ(std::get<Accuracy>(verdict_on(plan, task)).assurance, Assurance::kBounded);
   }
 }
 

@@ -67,9 +67,18 @@ inline constexpr std::size_t kLeastTensorsToProve = 100;
 // end, so at this rate they also take no longer than a run on the cluster, within these limits.
 inline constexpr double kShareOfProof = 0.04, kRateOfProof = 1e10;
 inline constexpr Seconds kLeastTimeOfProof{2}, kMostTimeOfProof{200};
+// A job of so many flops can spare some seconds for an attempt that is likely to fail. A shorter
+// one needs this Gauge::dominance.
+inline constexpr double kFlopsOfPatientProof = 1e13, kLeastDominance = 0.8;
 inline constexpr double kSlowestRateOfProof = 1e8;  // In flops a second, on a very busy core.
-inline constexpr double kWorkOfProvedRun = 1.2;  // With its audits and its proof, over a plain one.
-inline constexpr double kMarginOfProof = 1.25;   // For the error of the value's estimate.
+inline constexpr Seconds kMostTimeToProveAgain =
+    kMostTimeOfProof * (kRateOfProof / kSlowestRateOfProof);
+// How much longer than predicted they take: a run with its audits and its proof, and a run with its
+// check, which takes more care with a state whose weights decay.
+inline constexpr double kWorkOfProvedRun = 1.2, kWorkOfCheckedRuns = 1.25;
+// Of the work, by taking in the sites one by one. Beyond it, two runs of the mirror may be cheaper.
+inline constexpr double kMostGrowthByFlattening = 1.3;
+inline constexpr double kMarginOfProof = 1.25;  // For the error of the value's estimate.
 
 // For certified_circuits.h. With fewer flops, a second run costs less than exact operands do.
 inline constexpr double kLeastFlopsPerTensorToCertify = 2e7;

@@ -9,6 +9,7 @@
 
 #include "base/confinement.h"
 #include "base/hang_detection/tick.h"
+#include "network/norms/small_tensor.h"
 #include "proof/tunables.h"
 
 namespace harrow::proof {
@@ -16,8 +17,7 @@ namespace {
 
 static_assert(std::numeric_limits<long double>::digits >= 64);
 
-// By leg and by the ket's value x: the factor of the entry (x, x) at the leg's first end.
-using Gauges = std::vector<std::vector<double>>;
+using Vectors = std::vector<std::vector<double>>;
 
 template <class Number>
 void scale_axis(std::vector<Number>& entries, std::size_t stride,
@@ -29,17 +29,32 @@ void scale_axis(std::vector<Number>& entries, std::size_t stride,
   }
 }
 
-// Belief propagation on the diagonal entries, which are not negative. The gauge makes the two
-// messages of each bond equal. An open leg keeps the user's.
-Gauges choose_gauges(const PositiveSites& sites) {
+// The entries in which each leg has equal values in both layers, at any scale.
+std::optional<std::vector<double>> diagonal_of(const Network& given, LeafReader& leaves,
+                                               const norms::Recipe& recipe, Bytes memory) {
+  norms::SiteEntries entries(given, leaves, recipe.site.value(), recipe.legs, memory);
+  std::vector<std::int64_t> sizes, places(recipe.legs.size());
+  for (const norms::Leg& leg : recipe.legs) sizes.push_back(given.sizes[leg.index]);
+  std::vector<double> diagonal;
+  norms::Odometer values(sizes);
+  do {
+    for (std::size_t axis = 0; axis < sizes.size(); ++axis)
+      places[axis] = diagonal_place(values[axis], sizes[axis]);
+    const std::optional<norms::Ball> entry = entries.part(norms::Part::kReal, places);
+    if (!entry) return std::nullopt;
+    diagonal.push_back(entry->rounded_at_random(0.5));
+  } while (values.advance());
+  return ScaledLeaf(std::move(diagonal)).entries;
+}
+
+// Belief propagation on the diagonals, which are not negative. It gives each leg's message from its
+// second end, and that from its first.
+std::array<Vectors, 2> propagate(const PositiveSites& sites, const Vectors& diagonals) {
   const Network& graph = sites.graph();
-  Gauges gauges;
+  Vectors ones;
   for (IndexId leg = 0; leg < graph.sizes.size(); ++leg)
-    gauges.emplace_back(sites.ket_size(leg), 1.0);
-  std::vector<std::vector<double>> diagonals;
-  for (TensorId site = 0; site < sites.norm().sites; ++site)
-    diagonals.push_back(sites.diagonal_of(site));
-  std::array messages{gauges, gauges};  // From the second end, and from the first.
+    ones.emplace_back(sites.ket_size(leg), 1.0);
+  std::array messages{ones, ones};
   for (int sweep = 0; sweep < kSweepsOfMessages; ++sweep) {
     heed_confinement();
     for (std::size_t turn = 0; turn < diagonals.size(); ++turn) {
@@ -64,15 +79,7 @@ Gauges choose_gauges(const PositiveSites& sites) {
       }
     }
   }
-  for (IndexId leg = 0; leg < gauges.size(); ++leg) {
-    for (std::size_t x = 0; x < sites.ket_size(leg); ++x) {
-      const double gauge = std::sqrt(messages[0][leg][x] / messages[1][leg][x]);
-      if (gauge > 0) gauges[leg][x] = std::clamp(gauge, 1 / kMostGauge, kMostGauge);
-    }
-  }
-  for (TensorId cap = sites.norm().sites; cap < graph.inputs.size(); ++cap)
-    std::ranges::fill(gauges[graph.inputs[cap][0]], 1.0);
-  return gauges;
+  return messages;
 }
 
 // Off the diagonal, a merged leg's first end holds twice the real or imaginary part, and its second
@@ -100,9 +107,37 @@ double rounded_at_random(long double value, std::mt19937_64& random) {
 
 }  // namespace
 
-bool write_gauged_leaves(const PositiveSites& sites, const WriteLeaf& write) {
+// The gauge makes the two messages of each bond equal. An open leg keeps the user's.
+std::optional<Gauge> choose_gauge(const Network& given, LeafReader& leaves,
+                                  const norms::RealForm& merged, const TrueNorm& norm,
+                                  Bytes memory) {
+  Vectors diagonals;
+  for (TensorId site = 0; site < norm.sites; ++site) {
+    heed_confinement();
+    auto diagonal = diagonal_of(given, leaves, merged.recipes[site], memory);
+    if (!diagonal) return std::nullopt;
+    diagonals.push_back(std::move(*diagonal));
+  }
+  const auto [backward, forward] = propagate({norm, {}}, diagonals);
+  Gauge gauge{.dominance = 0};
+  for (IndexId leg = 0; leg < forward.size(); ++leg) {
+    std::vector<double>& factors = gauge.factors.emplace_back();
+    double likeliest = 0, all = 0;
+    for (std::size_t x = 0; x < forward[leg].size(); ++x) {
+      const double factor = std::sqrt(backward[leg][x] / forward[leg][x]);
+      factors.push_back(factor > 0 ? std::clamp(factor, 1 / kMostGauge, kMostGauge) : 1);
+      likeliest = std::max(likeliest, backward[leg][x] * forward[leg][x]);
+      all += backward[leg][x] * forward[leg][x];
+    }
+    gauge.dominance += likeliest / all / static_cast<double>(forward.size());
+  }
+  for (TensorId cap = norm.sites; cap < norm.graph.inputs.size(); ++cap)
+    std::ranges::fill(gauge.factors[norm.graph.inputs[cap][0]], 1.0);
+  return gauge;
+}
+
+bool write_gauged_leaves(const PositiveSites& sites, const Gauge& gauge, const WriteLeaf& write) {
   const TrueNorm& norm = sites.norm();
-  const Gauges gauges = choose_gauges(sites);
   std::mt19937_64 random(1);  // A network always gives the same leaves.
   for (TensorId site = 0; site * norm.leaves_per_site() < norm.network.inputs.size(); ++site) {
     heed_confinement();
@@ -111,7 +146,7 @@ bool write_gauged_leaves(const PositiveSites& sites, const WriteLeaf& write) {
     std::vector<long double> exact(given.begin(), given.end());
     std::size_t stride = exact.size();
     for (const IndexId leg : norm.graph.inputs[site]) {
-      std::vector<long double> factors = factors_at_first_end(gauges[leg], norm.layers);
+      std::vector<long double> factors = factors_at_first_end(gauge.factors[leg], norm.layers);
       if (!sites.is_first_end(site, leg)) {
         for (long double& factor : factors) factor = 1 / factor;
       }

@@ -118,7 +118,7 @@ class Prover {
     proof.graph = norm.graph;
     proof.sites = norm.sites;
     proof.has_layers_apart = norm.layers == Layers::kApart;
-    for (const Stage& stage : sweep_.stages) proof.roundings.push_back(stage.roundings);
+    proof.roundings = roundings_by_place(sweep_);
     proof.bond = bond;
     return proof;
   }

@@ -68,7 +68,12 @@ struct Norm {
         entries.push_back(value.real());
       return entries;
     };
-    HARROW_CHECK(write_gauged_leaves({norm, read}, [&](auto& leaf) { leaves.push_back(leaf); }));
+    LeafReader given_leaves(given_file);
+    const auto merged =
+        norms::merged_form(given.network(), given_leaves, norms::Purpose::kValue, GiB);
+    gauge = choose_gauge(given.network(), given_leaves, merged.value(), norm, GiB).value();
+    HARROW_CHECK(
+        write_gauged_leaves({norm, read}, gauge, [&](auto& leaf) { leaves.push_back(leaf); }));
     for (TensorId leaf = 0; leaf < leaves.size(); ++leaf) sweep.leaves.push_back(leaf);
     for (TensorId site = 0; site < norm.sites; ++site) {
       sweep.stages.push_back(
@@ -95,6 +100,7 @@ struct Norm {
 
   TrueNorm norm;
   std::vector<std::vector<double>> leaves;
+  Gauge gauge;
   PositiveSites sites;
   Sweep sweep;
 };
@@ -186,6 +192,11 @@ TEST_F(Proof, ADiagonalGaugeCostsNothing) {
   EXPECT_NEAR(plain.log2_bound(32, means_).value(), gauged.log2_bound(32, means_).value(), 0.1);
 }
 
+TEST(Gauge, TellsDecayingWeightsFromAnyDiagonalGaugeOfARandomState) {
+  EXPECT_GT(Norm(lattice({}, Kind::kDecaying, 3)).gauge.dominance, 0.9);
+  EXPECT_LT(Norm(lattice({}, Kind::kBadGauge, 3)).gauge.dominance, 0.7);
+}
+
 TEST_F(Proof, GivesUpWithoutTheMemoryOrTheFlops) {
   const Norm norm(lattice({}, Kind::kGaussian, 0));
   for (Means little : {Means{workers_, 4 * KiB, INFINITY}, Means{workers_, 64 * MiB, 1e4}})
@@ -257,6 +268,16 @@ TEST(Sweep, HasEverySiteOnceAndChargesEveryTermOfItsSums) {
     EXPECT_GE(roundings, 6 * 40 + 4.0 * static_cast<double>(norm.graph.sizes.size()));
     EXPECT_FALSE(sweep_of(norm, make_plan(norm.network, {}, {.min_slices = 2}).program));
   }
+}
+
+TEST(Sweep, AfterAnotherLayoutHasOnlyTheCutsOfBothAndTheRoundingsOfEither) {
+  const Sweep later{
+      .leaves = {1, 0, 2, 3, 4},
+      .stages = {
+          {0, 1, {1}, 6}, {1, 2, {0}, 10}, {2, 3, {2}, 20}, {3, 4, {3}, 30}, {4, 5, {4}, 40}}};
+  const Sweep both = going_on_from(later, {0, 1, 2, 3, 4}, {6, 11, 25, 0, 100});
+  EXPECT_EQ(roundings_by_place(both), (std::vector<double>{0, 33, 25, 0, 170}));
+  EXPECT_EQ(both.stages.back().sites, (std::vector<TensorId>{3, 4}));
 }
 
 }  // namespace

@@ -54,23 +54,6 @@ TensorId PositiveSites::beyond(TensorId site, IndexId leg) const {
   return holders_[leg][is_first_end(site, leg) ? 1 : 0];
 }
 
-std::vector<double> PositiveSites::diagonal_of(TensorId site) const {
-  const ScaledLeaf whole = merged(site, std::nullopt);
-  std::vector<std::size_t> places{0};
-  for (const IndexId leg : graph().inputs[site]) {
-    std::vector<std::size_t> longer;
-    for (const std::size_t place : places) {
-      for (std::size_t x = 0; x < ket_size(leg); ++x)
-        longer.push_back(place * graph().sizes[leg] + diagonal_place(x, ket_size(leg)));
-    }
-    places = std::move(longer);
-  }
-  std::vector<double> diagonal(places.size());
-  std::ranges::transform(places, diagonal.begin(),
-                         [&](std::size_t at) { return whole.entries[at]; });
-  return diagonal;
-}
-
 ScaledLeaf PositiveSites::merged(TensorId site, std::optional<std::size_t> state) const {
   const Indices& legs = graph().inputs[site];
   if (norm_.is_cap(site)) {

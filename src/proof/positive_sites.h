@@ -49,8 +49,6 @@ class PositiveSites {
   std::size_t ket_size(IndexId leg) const { return ket_sizes_[leg]; }
 
   std::vector<double> read_leaf(TensorId leaf) const { return read_leaf_(leaf); }
-  // The entries in which each leg has equal values in both layers, at any scale.
-  std::vector<double> diagonal_of(TensorId site) const;
   // A cap is the identity, or else the projector on one `state`.
   SiteMap map(TensorId site, const Indices& from, const Indices& to,
               std::optional<std::size_t> state = {}) const;

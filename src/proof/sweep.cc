@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/error.h"
 #include "plan/multiply_geometry.h"
 
 namespace harrow::proof {
@@ -127,12 +128,14 @@ std::vector<bool> whole_prefixes(const TrueNorm& norm, const std::vector<TensorI
   return is_whole;
 }
 
-// Puts first, each time, the site that has the most bonds to those before it.
+// Puts first, each time, the site that leaves the fewest legs open.
 void list_sites(const TrueNorm& norm, Sweep& sweep) {
   const Network& graph = norm.graph;
   std::vector<bool> is_reached(graph.sizes.size());
-  const auto reached_legs = [&](TensorId site) {
-    return std::ranges::count_if(graph.inputs[site], [&](IndexId leg) { return is_reached[leg]; });
+  const auto gain = [&](TensorId site) {
+    const Indices& legs = graph.inputs[site];
+    const auto closed = std::ranges::count_if(legs, [&](IndexId leg) { return is_reached[leg]; });
+    return std::tuple(closed > 0, 2 * closed - ssize(legs));
   };
   for (Stage& stage : sweep.stages) {
     for (std::size_t place = stage.begin; place < stage.end; ++place) {
@@ -140,7 +143,7 @@ void list_sites(const TrueNorm& norm, Sweep& sweep) {
         stage.sites.push_back(sweep.leaves[place] / norm.leaves_per_site());
     }
     for (auto next = stage.sites.begin(); next != stage.sites.end(); ++next) {
-      std::iter_swap(next, std::ranges::max_element(next, stage.sites.end(), {}, reached_legs));
+      std::iter_swap(next, std::ranges::max_element(next, stage.sites.end(), {}, gain));
       for (const IndexId leg : graph.inputs[*next]) is_reached[leg] = true;
     }
   }
@@ -183,6 +186,55 @@ std::optional<Sweep> sweep_of(const TrueNorm& norm, const Program& program) {
   end_stage(leaves, whole->roundings + kRoundingsOfResult);
   list_sites(norm, sweep);
   return sweep;
+}
+
+std::vector<double> roundings_by_place(const Sweep& sweep) {
+  std::vector<double> roundings(sweep.leaves.size());
+  for (const Stage& stage : sweep.stages) roundings[stage.end - 1] = stage.roundings;
+  return roundings;
+}
+
+Sweep going_on_from(Sweep sweep, const std::vector<TensorId>& earlier_leaves,
+                    const std::vector<double>& earlier_roundings) {
+  std::vector<std::size_t> earlier_places(sweep.leaves.size());
+  for (std::size_t place = 0; place < earlier_places.size(); ++place)
+    earlier_places[earlier_leaves.at(place)] = place;
+  Stage joint;
+  double earlier = 0;
+  std::size_t last = 0;  // Of the earlier places of the leaves so far.
+  for (const Stage& stage : std::exchange(sweep.stages, {})) {
+    for (; joint.end < stage.end; ++joint.end) {
+      last = std::max(last, earlier_places[sweep.leaves[joint.end]]);
+      earlier += earlier_roundings.at(joint.end);
+    }
+    joint.sites.insert(joint.sites.end(), stage.sites.begin(), stage.sites.end());
+    joint.roundings += stage.roundings;
+    if (last + 1 != stage.end || earlier_roundings[last] == 0) continue;
+    // No checkpoint that is handed over lies within one step.
+    joint.roundings = joint.end == joint.begin + 1 ? std::max(joint.roundings, earlier)
+                                                   : joint.roundings + earlier;
+    sweep.stages.push_back(std::exchange(joint, {.begin = stage.end, .end = stage.end}));
+    earlier = 0;
+  }
+  HARROW_CHECK(joint.begin == sweep.leaves.size());
+  return sweep;
+}
+
+SsaPath flattened(const TrueNorm& norm, const Sweep& sweep) {
+  std::vector<TensorId> leaves;
+  for (const Stage& stage : sweep.stages) {
+    for (const TensorId site : stage.sites) {
+      if (norm.is_cap(site)) continue;
+      for (std::size_t layer = 0; layer < norm.leaves_per_site(); ++layer)
+        leaves.push_back(site * norm.leaves_per_site() + layer);
+    }
+  }
+  for (TensorId change = leaves.size(); change < sweep.leaves.size(); ++change)
+    leaves.push_back(change);
+  SsaPath path;
+  for (std::size_t next = 1; next < leaves.size(); ++next)
+    path.emplace_back(next == 1 ? leaves[0] : leaves.size() + next - 2, leaves[next]);
+  return path;
 }
 
 }  // namespace harrow::proof

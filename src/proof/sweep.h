@@ -35,4 +35,15 @@ struct Sweep {
 // Of a step's two tensors, the one with more leaves counts as the running one.
 std::optional<Sweep> sweep_of(const TrueNorm& norm, const Program& program);
 
+// By place: the roundings of the stage that ends with it, or else 0.
+std::vector<double> roundings_by_place(const Sweep& sweep);
+
+// For a run that has begun in another layout of the same steps, with these leaves and roundings.
+// Its stages end where both layouts have a whole cut, and are charged for the steps of either.
+Sweep going_on_from(Sweep sweep, const std::vector<TensorId>& earlier_leaves,
+                    const std::vector<double>& earlier_roundings);
+
+// It takes in the same sites one by one, so that no stage has long sums or many sites.
+SsaPath flattened(const TrueNorm& norm, const Sweep& sweep);
+
 }  // namespace harrow::proof
