@@ -9,7 +9,7 @@ import pytest
 
 import harrow
 from bench.accuracy.biases import lost_sector, without_diagonals
-from bench.accuracy.plain_numpy import sweep_path
+from bench.accuracy.plain_numpy import sweep_path, unsolved
 from bench.workloads.lossy import Field, widen
 from bench.workloads.problem import Problem
 
@@ -103,6 +103,28 @@ def test_a_sector_of_a_large_job_that_is_enlarged_gently_raises(verify: bool | N
     problem = without_diagonals(network("real", 0, rounds=400, steps=GENTLE_STEPS))
     with pytest.raises(harrow.Inexact):
         contract(with_rows(problem, 1e9), verify=verify)
+
+
+def twice_cancelled(seed: int) -> Problem:
+    """Its value is 1e-6 + 2^-50. Roundings move it, but to first order no change of an entry does.
+
+    A check repeats the answer's loss whenever it changes the matrix's two 1s alike.
+    """
+    signs = np.array([1.0, -1] * 4 + [0])
+    rows = np.zeros((9, 9, 9, 3))
+    rows[:8, :8, :8, 0] = 1 + np.random.default_rng(seed).random()
+    rows[..., 1] = 2.0**-60 * np.einsum("a,b,c", signs, signs, signs)
+    rows[8, 8, 8, 2] = 1e-6
+    matrix, ends = np.array([[1.0, 1], [1, -1], [1, 0]]), np.append(signs[:8], 1)
+    tensors = [(rows, "abck"), (matrix, "kn"), *((ends, label) for label in "abc")]
+    problem = unsolved([(a, tuple(labels)) for a, labels in [*tensors, (signs[:2], "n")]])
+    return replace(problem, ssa_path=sweep_path(len(problem.arrays)))
+
+
+def test_a_loud_run_does_not_vouch_for_a_check_that_repeated_the_answer() -> None:
+    for seed in range(50):
+        with pytest.raises(harrow.Inexact):
+            contract(twice_cancelled(seed))
 
 
 def test_a_steep_gauge_takes_one_further_run_and_raises_nothing() -> None:

@@ -24,7 +24,7 @@ So every unbiased check with noise of finite variance has this hole, at its own 
 
 **The loud run** perturbs the leaves by 2^12 to 2^19 last places. The level is drawn from the job's seed. A sector whose noise was about 1 then grows by that factor in each round.
 A sound result moves in proportion, so a quarter of the distance over the loudness is a floor for the estimate, which luck never lifts above the other checks' margin. It needs no careful sums, and costs what the answer does.
-It also overrules the running estimate, in place of five further checks. In lanes the same factor multiplies the noise of each sum.
+At first it also overruled the running estimate, in place of five further checks, which [was wrong](Z33-the-loud-run-vouched-for-a-repeated-loss.md). In lanes the same factor multiplies the noise of each sum.
 
 It is too dear for every large job, so a signal asks for it (`src/tensor/amplification.h`): the bits by which steps enlarge white noise more than the tensor. Each step has those two gains already.
 Jobs of 1,000 tensors or more have it in any case, under 10^9 flops or with `verify=True`. From 100 tensors, that gave too many ordinary jobs a third run. A job with narrow exchanges has none, and falls back if the signal is set. Plans for a cluster with nodes of format 8 have neither.

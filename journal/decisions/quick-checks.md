@@ -37,7 +37,7 @@ So complex jobs may now also send 48 bits.
 
 | runs | cause | now |
 |---|---|---|
-| 7 | The running estimate takes a diagonal gauge for a cancellation, and only six checks could overrule it. | 3: [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md) does. |
+| 7 | The running estimate takes a diagonal gauge for a cancellation, and only six checks could overrule it. | 3: [the loud run](../bugs/X5-check-shrinks-a-lost-sector.md) did. That [was withdrawn](../bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md), and it takes 8. |
 | 3 or 4 | The first distance is above 1e-13, so a margin of 1,024 misses the tolerance. | The same count, but the second check is quick too. |
 | 3 | Rounded splits are checked in pairs. | Unchanged. |
 

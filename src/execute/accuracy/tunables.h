@@ -51,8 +51,8 @@ inline constexpr double kMostWorkOfAudits = 0.35, kFlopsOfFreeAudits = 1e10;
 inline constexpr std::uint64_t kMostRepeatedMultiplyAdds = 1 << 16;
 
 // The running estimate can be thousands of times too high, so measurements overrule it, but only
-// this many together, or the loud one. Where terms cancel to the last bit, one of the others in
-// four gives the same zero again.
+// this many together. Where terms cancel to the last bit, one check in four gives the same zero
+// again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
 // A job's record names so many of its inexact problems. If there are more, clients doubt all that
