@@ -118,7 +118,7 @@ The attempts' share of a run's flops went from a tenth to a fifth. A better orde
 | Heisenberg, D = 3, 8 × 12† | 38.2 | 95.9 | 59.7 | 1.56 | 1.6 |
 
 \* With one of its orders for one core. With another, the first attempt fails and the flattened order has 2.5 times the flops, so it runs twice.
-† With `HARROW_TEST_EAGER_PROOFS=1`. By default `ground-d3` is proved too, but the strip of width 8 still ran twice.
+† With `HARROW_TEST_EAGER_PROOFS=1`. By default `ground-d3` is proved too, but the strip of width 8 still ran twice: its dense order was predicted at 60 s, and two runs of the mirror at 56 s.
 
 The unchecked run of a real state uses the mirror, with as little as half of the flops. A proved run cannot, which is why three of them miss the aim of 1.2. In `quench-d2` both are of one form, and the audit and the proof add 5 to 9%.
 

@@ -21,7 +21,7 @@ struct NormProof {
   Network graph;
   std::uint32_t sites = 0;
   bool has_layers_apart = false;
-  std::vector<double> roundings;  // By stage, in any of the programs that the run may have had.
+  std::vector<double> roundings;  // As from roundings_by_place(), for all the programs it has had.
   std::uint32_t bond = 0;         // Of the chains that sufficed.
 };
 
