@@ -8,6 +8,7 @@ import pytest
 import harrow
 from bench.workloads.physical.night import physical_job
 from bench.workloads.problem import Problem
+from bench.workloads.standard import made_plain, night
 
 from .support import assert_right, contract, real_strip
 
@@ -24,6 +25,15 @@ def test_a_large_norm_takes_about_half_the_flops(name: str) -> None:
     plan = plan_of(problem, verify=True)  # Or one dense run with a proof might be cheaper.
     assert plan.symmetry == "Z1"
     assert plan.flops < 0.65 * plan_of(problem, symmetry=False, verify=True).flops
+
+
+def test_far_fewer_flops_decide_where_the_predicted_work_is_close() -> None:
+    recipe = next(r for r in made_plain(night(0, False)).recipes if r.name == "lattice-09")
+    problem = recipe.make(0)
+    plan = harrow.plan(
+        problem.arrays, problem.inputs, problem.output, nodes=512, cores=32, memory="64MiB"
+    )
+    assert plan.symmetry == "Z1"
 
 
 def test_a_norm_whose_mirror_is_slower_stays_dense() -> None:

@@ -208,8 +208,10 @@ Forms::Job Forms::as_it_is_or_mirrored() {
   try {
     if (Job mirrored = with_mirror()) {
       const Plan& plan = mirrored->plan;
+      const double gain =
+          std::sqrt(plain.work / plan.prediction.work * plain.flops / plan.prediction.flops);
       if (plan.checks.assurance == assurance && plan.prediction.time < plain.time &&
-          plan.prediction.work * kLeastGainOfMirror < plain.work) {
+          gain > kLeastGainOfMirror) {
         return mirrored;
       }
     }

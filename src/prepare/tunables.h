@@ -27,10 +27,10 @@ inline constexpr double kPartedFormPenalty = 1.15;
 // long that some tenths of a second do not matter.
 inline constexpr double kDoubtOfRoughTimes = 2;
 inline constexpr Seconds kLeastTimeToLayOutForms{5};
-// Laying out a norm's mirror takes about a second, which a run of so many flops repays. It must be
-// predicted to save this ratio of work, since the cost model flatters it by about as much. See
-// journal/decisions/mirror-for-speed.md.
-inline constexpr double kLeastFlopsToMirror = 2e11, kLeastGainOfMirror = 1.25;
+// Laying out a norm's mirror takes about a second, which a run of so many flops repays. The cost
+// model errs by a third between the two engines, so the mirror is judged by the geometric mean of
+// its gains in work and in flops. See journal/decisions/towards-the-roofline.md.
+inline constexpr double kLeastFlopsToMirror = 2e11, kLeastGainOfMirror = 1.1;
 // The leaves may take this share of a disk, since every member of the job holds them.
 inline constexpr double kLeafShareOfDisk = 0.1;
 // The snapshots of a backward sweep may take this share. The rest is for checkpoints and other
