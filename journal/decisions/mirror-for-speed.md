@@ -38,6 +38,8 @@ Eight of the night's jobs then get it, and their flops fall from 7.7 to 4.2 TFlo
 
 The price is up to half as many nodes again: `ground-d2-ising` needs 22 in place of 15, and `quench-d4` 11 in place of 8.
 
+[The limit of 1.25 was later lowered](towards-the-roofline.md#what-gained).
+
 ## Left
 
 *[Passes in sectors](sector-passes.md) came later, and say why `ground-d2` had no mirror. On a busy cluster, few norms got one until [a fault was mended](sector-kernels.md#the-mirror-on-a-busy-cluster).*
