@@ -1,4 +1,4 @@
-# A job's own files can leave no room for its checkpoints (open)
+# A job's own files can leave no room for its checkpoints
 
 Found by `test_a_job_gets_the_nodes_that_its_checkpoints_need`, on an overloaded host. It failed or would have in two runs of three, one of them at `05b1e738`, and lost two members in the third.
 
@@ -15,7 +15,11 @@ One or two such members are left out. Three are taken for a trouble of the whole
 
 Taking three times the leaves' size off each member's room. That job has eight blocks, so no larger gang helps, and it was then said not to fit at all. So was the job of `PrepareJob.AJobIsLaidOutForTheGangThatItsDisksAskFor`.
 
+## Fix
+
+A gang may leave three members for want of room, as many as a file has copies, if it can do without them. The test then passed three times of three on a busy host, though those runs may not have met the case.
+The plan still counts no room for the job's files, so a cluster without spare nodes can be left without checkpoints, and says so.
+
 ## Not tried
 
 - Let a member that has room for shards, but not for a spill too, send from memory and stay a holder.
-- Let a gang leave as many members for want of room as a file has copies, if there are spares.

@@ -296,7 +296,9 @@ std::vector<Rank> GangMonitor::members_that_delay_resuming(const Gang& gang) con
 // None if so many lack room that others would too, or if more would be redone than is left to do.
 std::size_t GangMonitor::members_worth_dropping(const Gang& gang) const {
   const std::size_t count = std::ranges::count_if(gang.members, &GangMember::cannot_save);
-  if (count == 0 || !job_.faults.could_blame(count)) return 0;
+  // One more than can be faulty: the job's own files have so many copies, which take room too.
+  if (count == 0 || !job_.faults.could_blame(count == kFaultyNodes + 1 ? count - 1 : count))
+    return 0;
   if (!gang.has_task() || gang.broken_at) return 0;
   const std::uint64_t unsaved =
       gang.step - std::min(gang.step, saved_.saved_step(gang.assignment.task));
