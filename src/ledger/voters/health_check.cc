@@ -31,11 +31,13 @@ std::vector<MemberView> HealthCheck::examine(const Members& members) {
     history.silent = !probe.status && !probe.refused;
     if (probe.status) largest_database_ = std::max(largest_database_, probe.status->database_size);
     const Health health = judge(member, probe, history);
+    // One that is lost and still answers, with or without a leader, hands every joining member an
+    // old list of members. So it is no better than a silent one.
     views.push_back(
         {.member = member,
          .health = health,
          .leads = probe.status && probe.status->leads() && probe.status->id == member.id,
-         .silent = history.silent || (history.stuck && health == Health::kLost),
+         .silent = history.silent || (probe.status && health == Health::kLost),
          .bloated = probe.status && is_bloated(*probe.status),
          .ended = probe.refused});
   }
@@ -49,12 +51,11 @@ std::vector<MemberView> HealthCheck::examine(const Members& members) {
 Health HealthCheck::judge(const Member& member, const Probe& probe, History& history) {
   if (probe.status && member.node == deposed_) deposed_.reset();
   const bool follows = probe.status && probe.status->id == member.id && probe.status->has_leader();
-  // A damaged database can hang etcd's applying while it still answers and votes. It then hands
-  // every joining member an old list of members, so it is no better than a silent one.
-  history.stuck =
+  // A damaged database can hang etcd's applying while it still answers and votes.
+  const bool stuck =
       follows && probe.status->applied == history.applied && history.applied < most_applied_;
   if (follows) history.applied = probe.status->applied;
-  if (follows && !history.stuck) {
+  if (follows && !stuck) {
     history.last_sound = Clock::now();
     return Health::kSound;
   }

@@ -22,7 +22,6 @@ class HealthCheck {
   struct History {
     Clock::time_point last_sound = Clock::now();  // Or first seen.
     LogIndex applied = 0;                         // When it last answered.
-    bool stuck = false;   // It answers, but applies nothing that others have long applied.
     bool silent = false;  // Its port neither answered nor refused, when it was last asked.
   };
 

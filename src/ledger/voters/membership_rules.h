@@ -30,7 +30,7 @@ struct MemberView {
   Health health = Health::kSound;
   std::string host;  // Empty if its node is not live.
   bool leads = false;
-  bool silent = false;    // Its port neither answered nor refused, or it has stopped applying.
+  bool silent = false;    // Its port neither answered nor refused, or it is lost and answers.
   bool bloated = false;   // Its database is mostly free space.
   bool draining = false;  // Its node is.
   bool ended = false;     // Its port refuses.
