@@ -188,6 +188,17 @@ def assert_resumes_without(job: harrow.Job, *hung: harrow.Node, clock=time.monot
     print(f"resumed after {clock() - began:.1f} s")
 
 
+def result_without_a_standstill(job: harrow.Job) -> harrow.Result:
+    """The machine decides how long that takes, but the job must keep getting further."""
+    furthest, reached = -1, time.monotonic()
+    while not (status := job.status()).ended:
+        if status.steps_done > furthest:
+            furthest, reached = status.steps_done, time.monotonic()
+        assert time.monotonic() - reached < PROMISED_SECONDS, "the job stands still"
+        time.sleep(0.2)
+    return job.result(PATIENCE_SECONDS)
+
+
 def absent(client: harrow.Client) -> set[str]:
     return {node.id for node in client.nodes() if not node.alive}
 
@@ -203,7 +214,7 @@ def test_members_with_a_hung_thread_are_left_out_until_it_goes_on(cluster, clien
         eventually(lambda: absent(client) == {one.id, other.id})
         reply = request(cluster, "GET", "/v1/health", cluster.addresses.index(one.address))
         assert reply.status_code == 503 and "(compute) was stopped" in reply.text
-    assert_right(problem, job.result(PATIENCE_SECONDS))
+    assert_right(problem, result_without_a_standstill(job))
     eventually(lambda: not absent(client))
 
 
@@ -216,7 +227,7 @@ def test_a_hung_coordinator_and_a_hung_allocator_lose_their_offices(cluster, cli
         assert_resumes_without(job, coordinator, allocator)
         solve(client, random_network(0))
         eventually(lambda: sum(node.voter for node in client.nodes()) == 5)
-    assert_right(problem, job.result(PATIENCE_SECONDS))
+    assert_right(problem, result_without_a_standstill(job))
 
 
 def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client):
@@ -230,7 +241,7 @@ def test_a_hung_disk_holds_up_neither_its_gang_nor_a_submission(cluster, client)
         with pytest.raises(harrow.Unavailable, match="waited for a disk"):
             sent_to_the_victim.result(PROMISED_SECONDS)
         solve(client, small)
-        assert_right(problem, job.result(PATIENCE_SECONDS))
+        assert_right(problem, result_without_a_standstill(job))
     eventually(lambda: not absent(client))
 
 
@@ -242,7 +253,7 @@ def test_a_member_whose_compute_thread_spins_is_left_out_and_withdraws(cluster, 
         assert_resumes_without(job, victim, clock=lambda: processor_seconds(victim, thread))
         assert logged(cluster, f"node {victim.id}: its compute thread spins")
         eventually(lambda: absent(client) == {victim.id})
-    assert_right(problem, job.result(PATIENCE_SECONDS))
+    assert_right(problem, result_without_a_standstill(job))
     eventually(lambda: not absent(client))
 
 
@@ -254,7 +265,7 @@ def test_a_member_that_spins_in_a_wait_is_left_out_and_withdraws(cluster, client
     with spinning_thread(victim, "compute", is_waiting) as thread:
         assert_resumes_without(job, victim, clock=lambda: processor_seconds(victim, thread))
         eventually(lambda: absent(client) == {victim.id})
-    assert_right(problem, job.result(PATIENCE_SECONDS))
+    assert_right(problem, result_without_a_standstill(job))
     eventually(lambda: not absent(client))
 
 
@@ -268,7 +279,7 @@ def test_steps_between_slow_calls_do_not_keep_a_member_in_its_gang(cluster, clie
     with slow_disk(Path(layout_of(cluster, victim)["data"], "store", "blobs"), victim, seconds):
         assert_resumes_without(job, victim)
         assert logged(cluster, f"node {victim.id}: its disk is too slow")
-        assert_right(problem, job.result(PATIENCE_SECONDS))
+        assert_right(problem, result_without_a_standstill(job))
 
 
 @pytest.mark.parametrize("seconds", [0.1, 3])

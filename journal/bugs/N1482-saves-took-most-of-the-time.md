@@ -68,3 +68,9 @@ The C++ tests stay on the disk. `ledger_test` spreads its writes over a quarter 
 
 A save that only competes for busy cores does not stop the work, and has the old rule. `SavingPace.SavesThatOutlastTheIntervalDoNotYetLeaveHalfOfTheTime` is expected to fail.
 A large capture on a slow disk still stops its gang for most of its save. With an interval shorter than that, and saves of over 7 s, they take over half of the time.
+
+## The tests of hangs no longer time a whole job
+
+After those fixes, `test_members_with_a_hung_thread_are_left_out_until_it_goes_on` still missed its 180 s once, at a load of four times the cores. Its job resumed in time, and advanced steadily.
+So that limit measured the machine. The tests of that file now wait for the answer as long as the job advances, and fail if it stands still for 60 s, which the old limit allowed.
+They no longer notice a job that only crawls. The tests of `worker/saving_pace.h` cover that cause of crawling.
