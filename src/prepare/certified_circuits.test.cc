@@ -366,5 +366,51 @@ TEST(CertifiedRun, IsRefusedAfterTheLeastFaultInAPhaseThatIsDoneTwice) {
   EXPECT_FALSE(certified_accuracy(plan, run_with_fault(plan, problem, 1e-13)));
 }
 
+// A block's share of a replicated input is copied to the workspace, and may change there.
+TEST(CertifiedRun, ANumberThatChangesInABlocksCopyOfItsInputBreaksTheSeal) {
+  const Circuit circuit(18, 24, 2);
+  const Problem problem(circuit.network, circuit.leaves);
+  const Plan plan = circuit.certified_plan(3);
+  Supervisor supervisor;
+  Context context({plan, problem.leaf_file, nullptr, supervisor});
+  context.auditing = Auditing::kLenient;
+  Values& values = context.values;
+  Loader loader(context, problem.leaf_file);
+  const Phase* phase = nullptr;
+  for (const Operation& operation : plan.program.operations) {
+    phase = std::get_if<Phase>(&operation.action);
+    if (phase && !phase->block_modes.empty()) break;
+    phase ? CompiledPhase(context, *phase).execute()
+          : loader.load(std::get<Load>(operation.action), 0, 0, 0);
+  }
+  const RunShape shape = run_shape(plan.program, *phase);
+  std::vector<harrow::Run::Stop> stops;
+  const harrow::Run run(shape, 1, &stops);
+  std::vector<Part> operands;
+  for (const Absorb& step : phase->steps) operands.push_back(values.replicated(step.operand));
+  for (const bool changes : {false, true}) {
+    const Part& whole = values.replicated(phase->input);
+    Part input{values.workspace().data() + values.bytes(run.input_staging()), whole.magnitude};
+    const Projection place(shape.input, plan.program.values[phase->input].modes);
+    for (std::uint64_t i = 0; i < volume(shape.input); ++i)
+      input.as<Complex>()[i] = whole.as<Complex>()[place(i)];
+    seal_part(context, input, volume(shape.input));
+    if (changes) input.as<Complex>()[0] += 1e-9;
+
+    const std::uint64_t parts =
+        volume(Modes(shape.output.begin(), shape.output.begin() + shape.output_part_modes));
+    const std::uint64_t elements = volume(shape.output) / parts;
+    std::vector<Part> output(parts);
+    for (std::uint64_t i = 0; i < parts; ++i)
+      output[i].data =
+          values.workspace().data() + values.bytes(run.output_staging() + i * elements);
+    PhaseGuard(context, *phase, shape, run, stops)
+        .execute(run, {&input, 1}, operands, output, values.workspace(), context.workers, {}, 0);
+    Seal imbalance;
+    for (const Part& part : output) imbalance += magnitude_to_collect(context, part, elements).seal;
+    EXPECT_EQ(imbalance != Seal(), changes);
+  }
+}
+
 }  // namespace
 }  // namespace harrow

@@ -187,7 +187,7 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   if (of_first_time && *of_first_time != seal) outcome = AuditOutcome::kFailed;
 
   Magnitude passed_on{.seal = inherited(block)};
-  if (context_.program.values[phase_.input].blocked()) {
+  if (context_.program.values[phase_.input].blocked() || (audit && !phase_.block_modes.empty())) {
     for (const Part& part : input) passed_on.seal += part.magnitude.seal;
     if (audit) passed_on.seal = passed_on.seal - audit->seal_of_input;
   }

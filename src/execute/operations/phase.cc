@@ -10,6 +10,7 @@
 #include "execute/operations/exchange.h"
 #include "execute/stages.h"
 #include "execute/transfers.h"
+#include "tensor/guards/fold.h"
 #include "tensor/sectors/sector_run.h"
 #include "tensor/sectors/slices.h"
 
@@ -370,13 +371,16 @@ void CompiledPhase::find_input(std::uint64_t block, BlockScratch& scratch) const
     return;
   }
   const Part& whole = values.replicated(phase_.input);
-  const std::byte* start = whole.data + values.bytes(input_start_(block));
+  std::byte* const start = whole.data + values.bytes(input_start_(block));
   const std::uint64_t row = input_elements_at_.contiguous();
+  Seal seal;  // Of the source, since the copy may change before the run has read it.
   for (std::uint64_t element = 0; element < input_elements_; element += row) {
-    hang_detection::copy_ticking(start + values.bytes(input_elements_at_(element)),
-                                 values.bytes(row), staging + values.bytes(element));
+    std::byte* const source = start + values.bytes(input_elements_at_(element));
+    hang_detection::copy_ticking(source, values.bytes(row), staging + values.bytes(element));
+    if (guard_) seal += seal_of({source, whole.magnitude}, values.bytes(row));
   }
   input.push_back({staging, whole.magnitude});
+  if (guard_) input.back().magnitude.seal = seal;
 }
 
 void CompiledPhase::end_block(std::uint64_t block) {
