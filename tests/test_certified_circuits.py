@@ -16,7 +16,7 @@ from bench.workloads.standard import Recipe
 
 from . import support
 from .test_care import count_alive, kill, restart
-from .test_following import coordinator_of, logs_of, most_resumed_from, saved_step
+from .test_following import coordinator_of, logs_of, most_resumed_from
 
 contract = partial(support.contract, threads=1, optimize=None)
 
@@ -88,7 +88,7 @@ def test_a_gang_certifies_a_circuit_in_one_run_by_default(monkeypatch):
 @pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
 def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
     problem = Recipe("deep", Grid(2, 10, 160), plain=True).make(seed=0)
-    slow = {"max_flops": 1e8, "core_flops": 1e8, "network_rate": 1e9, "disk_rate": 1e9}
+    slow = {"max_flops": 4e7, "core_flops": 4e7, "network_rate": 1e9, "disk_rate": 1e9}
     with harrow.LocalCluster(18, "128MiB", cores=18, checkpoint_seconds=1, **slow) as cluster:
         client = cluster.client()
         voters = {node.id for node in client.nodes() if node.voter}
@@ -98,11 +98,10 @@ def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
         support.eventually(lambda: count_alive(client) == 8)
         job = support.submit(client, problem, optimize=None, planning_seconds=0.5)
         assert job.status().slices_total == 1
-        support.eventually(lambda: saved_step(job) > job.status().steps_total / 8)
+        support.eventually(lambda: job.status().steps_done)
         for node in others:
             restart(node)
         support.eventually(lambda: job.status().plan.gang_size > 8)
-        support.eventually(lambda: saved_step(job) > job.status().steps_total / 3)
         kill(coordinator_of(cluster, job))
         assert_certified(problem, job.result(support.PATIENCE_SECONDS))
         assert "will begin anew" not in logs_of(cluster)

@@ -3,7 +3,7 @@
 **The problem.** Deep circuits take a third to a half of a night, and each is contracted twice. Unitarity bounds what a rounding can do to an amplitude, so the second run might be spared.
 The theorem is in [docs/proof-for-circuits.md](../../docs/proof-for-circuits.md). This entry says why it has that form, and what it costs.
 
-**The choice.** Correct a random sample of each step's sums in wide arithmetic, drawn by weight. It is off, behind `HARROW_PROVE_CIRCUITS=1`, until it has been checked and attacked independently.
+**The choice.** Correct a random sample of each step's sums in wide arithmetic, drawn by weight. It began behind a switch, and is now [the default](circuits-certified-by-default.md) wherever it is predicted to pay. The figures below are from before that.
 
 ## Would something simpler do?
 
@@ -72,7 +72,7 @@ These trials show no gross mistake, but cannot test odds of 1 in 1,000: real err
 - **Weighing before the product,** while the input is in the L1 cache, gained nothing: 12.5% of the run, against 10.3%. It is bound by its arithmetic. See the commit "Choose a step's samples before its product".
 - Two Trotter limits were only five times their errors. Those were the recorded references' errors: wide arithmetic is 4.3e-15 and 6.9e-15 from the references too.
 
-## What is open
+## What was open then
 
 - **38 qubits were not run, and would often miss.** The sampled part scales with the amplitude, but the first steps do not. Their roundings add 5.5 √R, and √R was 2e-17 without a cluster and 0.9e-16 to 1.6e-16 on small nodes. Their checksums need 4e-15 to 9e-15 there.
   Both come from tensors of 2^9 to 2^15 elements. Keeping the tensor wide up to about 2^22 elements, across phases, would cure both, and costs nothing at that size. The planner does not foresee such a miss, which wastes 0.4 runs.

@@ -17,7 +17,7 @@ namespace harrow {
 namespace {
 
 // Small circuits take up to three times as long with a proof as with a second run. So this is off,
-// and is for trials against exact references (journal/decisions/proof-for-circuits.md).
+// and is for trials against exact references (journal/decisions/circuits-certified-by-default.md).
 bool proves_at_any_cost() {
   return std::getenv("HARROW_TEST_EAGER_PROOFS") != nullptr;
 }

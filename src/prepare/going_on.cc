@@ -34,18 +34,17 @@ GoingOn::Fate GoingOn::keep(const Position& position) {
 
 // A plan that has lost its certificate still begins with one run, whose verdict asks for the check.
 Plan GoingOn::lay_out(const ClusterProfile& profile, const Deadline& deadline) const {
-  if (order_) {
-    ClusterProfile left = profile;
-    if (left.memory) *left.memory -= std::min(room_for_corrections(old_.program), *left.memory / 2);
-    try {
-      Plan plan = relayout_.lay_out(left, deadline);
-      if (certify_again(plan, old_, *order_, profile) && pass_noise_on(plan)) return plan;
-      return without_certificate(std::move(plan));
-    } catch (const Refused&) {
-      // It may fit without that room.
-    }
+  const auto plainly = [&] { return without_certificate(relayout_.lay_out(profile, deadline)); };
+  if (!order_) return plainly();
+  ClusterProfile left = profile;
+  if (left.memory) *left.memory -= std::min(room_for_corrections(old_.program), *left.memory / 2);
+  try {
+    Plan plan = relayout_.lay_out(left, deadline);
+    if (certify_again(plan, old_, *order_, profile) && pass_noise_on(plan)) return plan;
+    return without_certificate(std::move(plan));
+  } catch (const Refused&) {
+    return plainly();  // It may fit without that room.
   }
-  return without_certificate(relayout_.lay_out(profile, deadline));
 }
 
 // The run may go on from any checkpoint, or have ended. False if one holds a tensor that was not
