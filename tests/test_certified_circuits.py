@@ -5,6 +5,7 @@ from functools import partial
 
 import numpy as np
 import pytest
+import quimb.tensor as qtn
 
 import harrow
 from bench.accuracy import certified
@@ -106,6 +107,20 @@ def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
         assert_certified(problem, job.result(support.PATIENCE_SECONDS))
         assert "will begin anew" not in logs_of(cluster)
         assert most_resumed_from(logs_of(cluster), job) > 0
+
+
+@pytest.mark.parametrize(("gate", "angles"), [("RZZ", 1), ("CX", 0), ("CU3", 3)])
+def test_diagonal_and_controlled_gates_of_a_quimb_circuit_are_certified(gate, angles):
+    rng, circuit = np.random.default_rng(0), qtn.Circuit(15)
+    for layer in range(30):
+        for qubit in range(15):
+            circuit.apply_gate("U3", *rng.uniform(0, 3, 3), qubit)
+        for qubit in range(layer % 2, 14, 2):
+            circuit.apply_gate(gate, *rng.uniform(0.5, 2, angles), qubit, qubit + 1)
+    result = harrow.amplitude(circuit, "0" * 15, threads=1, tolerance=1e-9)
+    wide = harrow.amplitude(circuit, "0" * 15, threads=1, precision="wide")
+    assert (result.assurance, result.stats.runs) == ("certified", 1)
+    assert abs(complex(result.value) / complex(wide.value) - 1) < result.error_estimate
 
 
 def test_gates_that_harrow_has_rounded_are_not_certified():

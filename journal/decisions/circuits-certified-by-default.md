@@ -58,6 +58,11 @@ So the least size went from 3e4 flops for each tensor to 2e7. `HARROW_TEST_EAGER
 - After a new layout, adding both plans' variances would have made the limit √2 larger each time. The new certificate inherits only the excess, and in a test the limit stayed within 23% through two changes.
   The coins had to change too: operations are numbered anew, so the new plan would have drawn the old one's coins again.
 
+## Indices on many tensors
+
+`harrow.amplitude` joins the indices of diagonal and controlled gates before it sends them, so nothing shows which tensors only read an index. Each gate is now taken to read as few as leave it a gain of 1, and ties are settled by each index having two ends.
+The result is verified like any other order. Circuits from quimb with RZZ, CZ, CX or CU3 gates, which had been measured, were all certified.
+
 ## Injected faults
 
 A second thread changed up to 40 numbers of the workspace by 1e-11 to 1e-3 of themselves, at a random moment of one phase. The circuit had 19 qubits, and was planned for a gang of four.

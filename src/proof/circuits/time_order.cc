@@ -4,7 +4,9 @@
 #include <cmath>
 #include <map>
 #include <numeric>
+#include <utility>
 
+#include "base/confinement.h"
 #include "base/hang_detection/tick.h"
 #include "proof/circuits/tunables.h"
 #include "tensor/correction/operator_norm.h"
@@ -94,6 +96,34 @@ struct Gate {
     return most;
   }
 
+  // The same gate, if it only reads those of its ends that have a bit here.
+  Gate reading(unsigned read) const {
+    Gate gate{{}, reads, entries, exp2};
+    for (std::size_t end = 0; end < ends.size(); ++end)
+      (read >> end & 1 ? gate.reads : gate.ends).push_back(ends[end]);
+    return gate;
+  }
+
+  // The least sets of these ends that it could read, and then have a gain of at most 1.
+  std::vector<unsigned> ways_to_read(unsigned among) const {
+    if (among == 0) return {0};
+    if (ends.size() > kMostEndsOfHiddenReader) return {};
+    std::vector<unsigned> ways;
+    for (unsigned read = 0; read <= among; ++read) {
+      heed_confinement();
+      const auto is_within = [&](unsigned way) { return (way & ~read) == 0; };
+      if ((read & ~among) != 0 || std::ranges::any_of(ways, is_within)) continue;
+      const Gate gate = reading(read);
+      // The last end may as well be consumed.
+      for (unsigned produced = 0; 2 * produced < 1u << gate.ends.size(); ++produced) {
+        if (std::ldexp(gate.gain(produced), exp2) > kAsGoodGain) continue;
+        ways.push_back(read);
+        break;
+      }
+    }
+    return ways;
+  }
+
   double rms() const {
     double squares = 0, count = 0;
     const std::vector<std::size_t> within = offsets(ends);
@@ -129,8 +159,9 @@ class Search {
     for (std::uint32_t tensor = 0; tensor < gates_.size(); ++tensor) {
       hang_detection::tick();
       if (!take_entries(gates_[tensor], read(tensor))) return std::nullopt;
-      tie_ends(gates_[tensor]);
     }
+    if (!find_hidden_readers() || !pair_ends()) return std::nullopt;
+    for (const Gate& gate : gates_) tie_ends(gate);
     tie_lines();
     return verified_order();
   }
@@ -150,11 +181,71 @@ class Search {
       for (auto& [index, leg] : legs) {
         if (leg.size == 1) continue;
         const bool is_end = std::ranges::count(axes, index) == 1;
-        leg.is_second_end = !ends_[index].empty();
         (is_end ? gate.ends : gate.reads).push_back(leg);
         if (is_end) ends_[index].push_back(tensor);
       }
       if (gate.ends.size() > kMostGateEnds) return false;
+    }
+    for (const IndexId index : network_.output) ends_[index].push_back(TimeOrder::kOutside);
+    for (IndexId index = 0; index < ends_.size(); ++index) {
+      if (network_.sizes[index] > 1 && ends_[index].size() < 2) return false;
+    }
+    return true;
+  }
+
+  // A network may come with its diagonal gates joined, so that an index lies once on many tensors.
+  // A gate is then taken to read as few indices as leave it a gain of 1. A CNOT could read any one
+  // of its three, and waits until the other tensors on them have been settled.
+  bool find_hidden_readers() {
+    std::map<std::uint32_t, std::vector<unsigned>> choices;                   // By gate.
+    std::vector<std::size_t> settled(ends_.size()), unsettled(ends_.size());  // Ends, by index.
+    for (const IndexId index : network_.output) ++settled[index];
+    for (std::uint32_t tensor = 0; tensor < gates_.size(); ++tensor) {
+      const Gate& gate = gates_[tensor];
+      unsigned shared = 0;
+      for (std::size_t end = 0; end < gate.ends.size(); ++end) {
+        ++unsettled[gate.ends[end].index];
+        if (ends_[gate.ends[end].index].size() > 2) shared |= 1u << end;
+      }
+      choices[tensor] = gate.ways_to_read(shared);
+      if (choices[tensor].empty()) return false;
+    }
+    bool is_stuck = false;
+    for (std::size_t round = 0; !choices.empty(); ++round) {
+      if (round > kMostRoundsOfReaders) return false;
+      heed_confinement();
+      const std::size_t before = choices.size();
+      for (auto entry = choices.begin(); entry != choices.end();) {
+        Gate& gate = gates_[entry->first];
+        std::vector<unsigned>& ways = entry->second;
+        for (std::size_t end = 0; end < gate.ends.size(); ++end) {
+          const IndexId index = gate.ends[end].index;
+          std::erase_if(ways, [&](unsigned read) {
+            return read >> end & 1 ? settled[index] + unsettled[index] <= 2 : settled[index] >= 2;
+          });
+        }
+        if (ways.empty()) return false;
+        if (ways.size() > 1 && !std::exchange(is_stuck, false)) {
+          ++entry;
+          continue;
+        }
+        for (const Gate::Leg& end : gate.ends) --unsettled[end.index];
+        gate = gate.reading(ways.front());
+        for (const Gate::Leg& end : gate.ends) ++settled[end.index];
+        entry = choices.erase(entry);
+      }
+      is_stuck = choices.size() == before;
+    }
+    return true;
+  }
+
+  bool pair_ends() {
+    for (auto& ends : ends_) ends.clear();
+    for (std::uint32_t tensor = 0; tensor < gates_.size(); ++tensor) {
+      for (Gate::Leg& end : gates_[tensor].ends) {
+        end.is_second_end = !ends_[end.index].empty();
+        ends_[end.index].push_back(tensor);
+      }
     }
     for (const IndexId index : network_.output) ends_[index].push_back(TimeOrder::kOutside);
     for (IndexId index = 0; index < ends_.size(); ++index) {
@@ -178,6 +269,8 @@ class Search {
   // Two ends are tied if they lie alike in each division with the least gain. A gate such as iSWAP
   // is unitary in space too, and so ties its ends only in pairs.
   void tie_ends(const Gate& gate) {
+    heed_confinement();
+    hang_detection::tick();
     const std::size_t ends = gate.ends.size();
     if (ends < 2) return;
     std::vector<double> gains(std::size_t{1} << (ends - 1));

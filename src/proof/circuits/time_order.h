@@ -3,6 +3,7 @@
 //
 // An index is a stretch of one wire. It has two *ends*: the tensor that produces it, and the one
 // that consumes it. A tensor that repeats the index is diagonal in it, and only *reads* it.
+// So do all but two of the tensors, if an index lies on more.
 //
 // The search for the direction is a heuristic, on which nothing rests. What it finds is verified:
 // the order has no cycle, and each gain is bounded from the entries. A wrong direction, or a tensor
@@ -37,7 +38,8 @@ struct TimeOrder {
 // A tensor's entries, row-major over all its axes.
 using ReadTensor = std::function<std::vector<Complex>(std::uint32_t tensor)>;
 
-// None unless each index has two ends, each tensor is small and not zero, and an order is found.
+// None unless two ends are found for each index, each tensor is small and not zero, and an order is
+// found.
 std::optional<TimeOrder> find_time_order(const Network& network, const ReadTensor& read);
 
 }  // namespace harrow::proof

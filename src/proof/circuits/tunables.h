@@ -10,6 +10,9 @@ namespace harrow::proof {
 inline constexpr double kMostGateElements = 256;
 inline constexpr std::size_t kMostGateEnds = 8;
 
+// Limits on the search for the tensors that only read an index. A Toffoli gate has four such ends.
+inline constexpr std::size_t kMostEndsOfHiddenReader = 5, kMostRoundsOfReaders = 1024;
+
 // A division of a gate's ends counts as unitary if its gain is within this factor of the least.
 inline constexpr double kAsGoodGain = 1 + 1e-6;
 
