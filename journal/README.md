@@ -28,7 +28,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Checking a rounded split](decisions/checked-splits.md) | Pairs of runs with shifted halves have the whole network's value as their mean, so it need not be contracted. A doubt falls back to it. |
 | [Shortcuts](decisions/shortcuts.md) | Every use of a network's structure, with its premise and why it is stable. |
 | [Real norms](decisions/real-norms.md) | Rewrite a ket and its conjugate as a real network: with merged sites for small bonds, and two real halves as one complex tensor for large ones. |
-| [A proof for norms](decisions/proof-for-norms.md) | Two small chains stay above the running tensor and its environment, and so bound the error of one run. It is off until it has been checked independently. |
+| [A proof for norms](decisions/proof-for-norms.md) | Two small chains stay above the running tensor and its environment, and so bound the error of one run and set its checksums' thresholds. It is the default where it pays. |
 | [Finding a symmetry](decisions/finding-symmetry.md) | Each nonzero entry is an equation for the charges, and is eliminated as it arrives. The result is checked against every entry. |
 | [The memory bound](decisions/memory-bound.md) | Report two bounds: for the plan's own gang, and for the smallest. |
 | [Measured rates](decisions/rates.md) | Time each idle host with the engine's own kernels and transport, and predict from that. |
@@ -67,6 +67,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Environments](decisions/environments.md) | Differentiate the finished program, keep snapshots at narrow places, and read expectation values off identities. |
 | [Sweeps](decisions/sweeps.md) | A tree in which a node has several parents gives every length or time from one running tensor. |
 | [Eigenvalues](decisions/eigenvalues.md) | Each slice is one product of a Krylov search, whose own polynomial shows that nothing larger was missed. |
+| [The dense engine on AVX2](decisions/towards-the-roofline.md) | The roofline of each kind of job, two choices of the planner that gained more than any kernel, and why a chain stays level with numpy. |
+| [Kernels and tiles for sectors](decisions/sector-kernels.md) | Generated kernels, and a size of tile for each job. |
 | [Moments](decisions/moments.md) | A counter through the sites gives all powers from one network. |
 | [Around the kernels](decisions/around-the-kernels.md) | Lanes and pieces are ordered by the cost of their copies. Dense jobs gain up to 17%, and the rest is near the speed of memory. |
 | [Passes in sectors](decisions/sector-passes.md) | One kernel for a whole step, and legs in an order that suits both neighbouring passes. |
@@ -83,7 +85,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny. One contrived network passed it, and lifted sums replaced it. |
 | [Lifted sums](decisions/lifted-sums.md) | Two multiply-adds a term keep every small term, with no floor of noise. |
 | [Wide arithmetic](decisions/wide-arithmetic.md) | Double-doubles as a type of element, their check, and what must not go wide. |
-| [A proof for circuits](decisions/proof-for-circuits.md) | Sampled corrections make each step unbiased, so one run can be certified. It is off by default. |
+| [A proof for circuits](decisions/proof-for-circuits.md) | Sampled corrections make each step unbiased, so one run can be certified. |
+| [Circuits certified by default](decisions/circuits-certified-by-default.md) | When a certificate is tried; wide circuits, memory, new layouts, and the forecast. |
+| [Weights of bonds](decisions/bond-weights.md) | They move into their ends. Three physical jobs lose a third run, and a sector that diagonal matrices enlarge gently is seen. |
+| [What no second run can see](decisions/limit-of-a-second-run.md) | X5's remainder has no cure at the cost of one run in doubles: the argument and the construction. |
 | [Probing by default](decisions/probing-by-default.md) | Check large jobs in single precision, made sound by a floor of noise and a trail. Audit each pass, and seal tensors between steps. |
 | [Guards within passes](decisions/guards-in-passes.md) | Seal, sign and roughen chunks in the cache. Probe real jobs too, excuse blocks that are all noise, and let a plain run answer after a doubt. |
 | [Trials against integers](decisions/blind-spots.md) | Try the checks on underflow, small cancellations and absorbed terms, against exact values. |
@@ -186,9 +191,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
 | [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with each kind of check. |
+| **[Where the night's time goes](measurements/where-the-time-goes.md)** | On 499 machines with one node each, beside the hardware's limit. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
-| [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Two gaps keep it off. |
+| [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Its two gaps have since been closed. |
 | [A review of the proof for circuits](measurements/review-of-the-proof-for-circuits.md) | The theorem holds, but two faults lay at its edges. |
 | [Faults against the new kinds of job](measurements/faults-against-the-new-kinds-of-job.md) | Changes of plan, wide runs, eigenvalues, parts, the upgrade from format 8 and repeated backups. They found Z20 and Z21. |
 | [Trials of lifted sums, wide runs and eigenvalues](measurements/trials-of-lifted-sums-wide-runs-and-eigenvalues.md) | Tuned networks and real states against exact references. They found Z10 to Z13. |
@@ -770,7 +776,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [N1465](bugs/N1465-too-many-loans-for-one-transaction.md) | The allocator could not change thousands of loans at once |
 | [N1480](bugs/N1480-a-late-layout-gave-up-on-what-fits.md) | After its deadline, a layout gave up on an order that fits |
 | [N1481](bugs/N1481-one-futile-search-ended-planning.md) | One futile search ended planning, though the plan was far too dear (open in part) |
-| [N1482](bugs/N1482-saves-took-most-of-the-time.md) | Saves take most of the time if the interval is shorter than they are (open) |
+| [N1482](bugs/N1482-saves-took-most-of-the-time.md) | Saves took most of the time if the interval was shorter than they are (mostly fixed) |
 | [N1483](bugs/N1483-limits-of-an-overloaded-host.md) | On an overloaded host, jobs stand still and gangs break (open) |
 | [N1520](bugs/N1520-a-recovering-network-breaks-a-gang.md) | A slow network broke a gang at the moment that it recovered |
 | [N1521](bugs/N1521-audits-miss-a-fault-in-a-small-entry.md) | An audit missed a fault in a small entry, and the wrong number was called proved |
@@ -832,6 +838,13 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z13](bugs/Z13-wide-digits-of-a-rounded-exponent.md) | Wide digits were given for a rounded power of ten |
 | [Z20](bugs/Z20-a-short-outage-left-a-ruinous-plan.md) | A short outage left a job with a ruinous plan |
 | [Z21](bugs/Z21-a-job-began-again-as-its-nodes-returned.md) | A job began again just as its nodes returned |
+| [Z30](bugs/Z30-a-second-weight-halved-a-steep-one.md) | A second weight halved a steep one |
+| [Z31](bugs/Z31-an-atol-brought-alarms-to-a-sound-matrix.md) | An `atol` brought alarms to a sound matrix |
+| [Z32](bugs/Z32-a-high-tolerance-mixed-eigenvectors.md) | A high tolerance mixed eigenvectors |
+| [Z33](bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md) | The loud run vouched for a repeated loss |
+| [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
+| [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |
+| [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |

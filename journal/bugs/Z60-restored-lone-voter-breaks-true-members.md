@@ -1,4 +1,4 @@
-# A restored lone voter can break the true members' logs
+# Z60. A restored lone voter can break the true members' logs
 
 Found by `RestartTest.ADiskRestoredToWhenItVotedAloneGivesWayThoughItHasRestartedByItself`, in a trial with its folders in memory, on busy cores. It is a gap in the fix of [N761](N761-restored-lone-voter-takes-over.md).
 

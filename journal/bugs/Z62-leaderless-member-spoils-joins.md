@@ -1,4 +1,4 @@
-# A hung member without a leader spoiled every join
+# Z62. A hung member without a leader spoiled every join
 
 Found by `WatchdogTest.TheLeaderReplacesMembersThatAnswerButApplyNothingIfTheirNodesCannot`, once, on an overloaded host.
 

@@ -1,4 +1,4 @@
-# A job's own files can leave no room for its checkpoints
+# Z61. A job's own files can leave no room for its checkpoints
 
 Found by `test_a_job_gets_the_nodes_that_its_checkpoints_need`, on an overloaded host. It failed or would have in two runs of three, one of them at `05b1e738`, and lost two members in the third.
 
