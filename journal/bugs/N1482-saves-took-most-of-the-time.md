@@ -58,7 +58,7 @@ Each ran alone on a loop device, whose counters give these figures. `make test` 
 
 The clusters of those five files now keep their folders in memory, if the machine has plenty (`tests/in_memory.py`). No limit or workload has changed, and all other clusters stay on the disk. `make test` also writes the build's 2 GiB back before the first test starts.
 
-The C++ tests stay on the disk. `ledger_test` spreads its writes over a quarter of an hour, and its faults are about disks. In a trial with its folders in memory it met [a race](restored-lone-voter-breaks-true-members.md).
+The C++ tests stay on the disk. `ledger_test` spreads its writes over a quarter of an hour, and its faults are about disks. In a trial with its folders in memory it met [a race](Z60-restored-lone-voter-breaks-true-members.md).
 
 ## Tests
 
