@@ -28,9 +28,8 @@ void settle(const Context& context, AuditOutcome outcome, Magnitude& written) {
 
 // Empty unless the run in hand is to be proved.
 std::span<const double> most_log2_gaps(const Context& context, ValueId result) {
-  const std::optional<NormProof>& proof = context.plan.norm_proof;
-  if (!proof || context.run != 0) return {};
-  return proof->log2_gaps.at(result);
+  if (!is_proved(context)) return {};
+  return context.plan.norm_proof->log2_gaps.at(result);
 }
 
 }  // namespace
@@ -45,7 +44,11 @@ Magnitude unify_sealed(const Context& context, std::span<const Part> parts,
   Seal before;
   for (const Part& part : parts) before += is_guarded(context) ? seal_of(part, bytes) : Seal();
   Magnitude whole = unify(context.values.element(), parts, elements);
-  if (is_guarded(context))
+  // Scaling changes the seal only of a subnormal number, or by a fault. A run that may have no
+  // check must take it for a fault, unless it has underflowed and so will have one.
+  const bool keeps_seal =
+      (is_proved(context) || is_corrected(context)) && !std::isfinite(whole.lost_log2);
+  if (is_guarded(context) && !keeps_seal)
     whole.seal += seal_of({parts.front().data, whole}, bytes * parts.size()) - before;
   if (is_corrected(context)) {
     Exposure exposure;

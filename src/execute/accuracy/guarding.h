@@ -11,6 +11,11 @@ inline bool is_guarded(const Context& context) {
   return context.auditing != Auditing::kNone;
 }
 
+// Whether this is the run of a norm that needs no other.
+inline bool is_proved(const Context& context) {
+  return context.plan.norm_proof && context.run == 0;
+}
+
 // For a part that has just been loaded.
 void seal_part(const Context& context, Part& part, std::uint64_t elements);
 

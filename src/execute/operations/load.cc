@@ -14,6 +14,7 @@
 #include "execute/tunables.h"
 #include "execute/wide/leaves.h"
 #include "network/norms/wide_numbers.h"
+#include "tensor/guards/fold.h"
 #include "tensor/noise.h"
 
 namespace harrow {
@@ -82,6 +83,15 @@ struct Target {
                 reinterpret_cast<double*>(&(*stretch)[offset]));
   }
 };
+
+Seal seal_of(const std::vector<Target>& targets, std::int64_t exp2) {
+  Seal seal;
+  for (const Target& target : targets) {
+    for (const std::span<std::byte> stretch : target.stretches)
+      seal += seal_of(Part{stretch.data(), {.exp2 = exp2}}, stretch.size());
+  }
+  return seal;
+}
 
 // Goes through a leaf in the file's order, for all targets at once, so that a page is read about
 // once however the value is laid out. A *row* is the result's modes that lie within about a page.
@@ -319,9 +329,18 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
            (lent && copy_lent(context_, lent->numbers() + sample_ * map.elements() * lent->parts,
                               lent->parts, map, value.modes, targets));
   };
-  if (!summed.empty() || !copy_quickly()) {
+  const auto copy = [&] {
+    if (summed.empty() && copy_quickly()) return;
     LeafScan scan(reader_, load.leaf, map, value.modes, summed);
     while (!scan.fill(targets, shift)) shift += kShiftStep;
+  };
+  copy();
+  // No second run would show a fault in copying or scaling a proved norm's leaf. So it is copied
+  // twice, and gets the seal of the first copy, which scaling leaves as it is.
+  std::optional<Seal> of_first_copy;
+  if (is_proved(context_)) {
+    of_first_copy = seal_of(targets, shift);
+    copy();
   }
   const bool underflowed = watch.underflowed();
 
@@ -337,6 +356,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
         std::max<float>(part.magnitude.lost_log2, unscaled.lost_log2 - part.magnitude.exp2);
     part.magnitude.exp2 += shift;
     seal_part(context_, part, elements);
+    if (of_first_copy) part.magnitude.seal = std::exchange(*of_first_copy, Seal());
   };
   if (!value.blocked()) {
     finish(values.replicated(load.result), 0);
