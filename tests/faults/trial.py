@@ -76,6 +76,8 @@ def main() -> None:
     options = arguments.options or []
     options += ["--clients", *arguments.clients] if arguments.clients else []
     varied = "--varied" in options
+    if "proofs" in (arguments.clients or ()):  # On such small nodes no circuit's proof would pay.
+        os.environ["HARROW_TEST_EAGER_PROOFS"] = "1"
     sizes = MIXED_SIZES if varied else NODES * [(MEMORY_CAP, 1)]
     episodes, disk_type = draw_episodes(seed, varied, not arguments.without_added), Disk
     if arguments.power_cuts:

@@ -13,7 +13,7 @@ from .record import Job, Record, Sight, victims
 Breaches = Iterator[tuple[float, str]]
 
 TOLERANCE = 1e-10
-FEWEST_RUNS = {"bounded": 1, "measured": 2}
+FEWEST_RUNS = {"bounded": 1, "certified": 1, "measured": 2}
 # docs/accuracy.md: an estimate is ten times too low at most once in 10,000 times.
 ESTIMATE_SLACK = 10
 # A closed form ignores that the submitted tensors were rounded.
@@ -157,7 +157,9 @@ def errors_are_bounded_or_measured(record: Record) -> Breaches:
         estimate = math.inf if result["error_estimate"] is None else result["error_estimate"]
         # An error beyond the tolerance, with no alarm, is for `answers_are_right` to report.
         judged = result["inexact"] or request["error"] <= TOLERANCE
-        if judged and not request["error"] <= ESTIMATE_SLACK * estimate + REFERENCE_ERROR:
+        is_a_bound = assurance == "bounded" and request["job"] not in record.miscalculated_jobs()
+        limit = estimate if is_a_bound else ESTIMATE_SLACK * estimate
+        if judged and not request["error"] <= limit + REFERENCE_ERROR:
             yield request["time"], f"{what} is {request['error']:.3g} off, but says {estimate:.3g}"
 
 

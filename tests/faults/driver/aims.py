@@ -272,6 +272,24 @@ def observables(scene: Scene) -> list[str]:
     return _at_work_on(scene, ("-expectations", "-amplitudes"))
 
 
+def proved_run(scene: Scene) -> list[str]:
+    """Members of a gang whose run is the job's only one."""
+    return _at_work_on(scene, ("-proved-norm", "-proved-circuit"))
+
+
+def wide_run(scene: Scene) -> list[str]:
+    """Members of a gang of a job that has outgrown doubles, or is about to."""
+    return _at_work_on(scene, ("-wide",))
+
+
+def rows_in_parts(scene: Scene) -> list[str]:
+    return _at_work_on(scene, ("-rows-in-parts",))
+
+
+def eigenvalues(scene: Scene) -> list[str]:
+    return _at_work_on(scene, ("-eigenvalues",))
+
+
 def large_result(scene: Scene) -> list[str]:
     """The coordinator and the members of a job that has begun to store its large sums."""
 

@@ -443,6 +443,7 @@ AIMED = _aimed(
     (drain_then_wipe, [aims.exchange, aims.coordinator, aims.leader]),
 )
 LATER_RUNS = [aims.second_run, aims.further_run, aims.between_runs]
+NEWER_JOBS = [aims.proved_run, aims.wide_run, aims.rows_in_parts, aims.eigenvalues]
 # Most of these aim at jobs that only a varied trial has.
 VARIED = _aimed(
     (at_work, [*LATER_RUNS, aims.real_form, aims.large_result]),
@@ -461,6 +462,7 @@ VARIED = _aimed(
     (any_two, [aims.snapshots_on_disk]),
     *((story, [aims.sectors, aims.samples]) for story in (at_work, any_two, blackout)),
     (throttle_then_fail, [aims.sectors, aims.samples]),
+    *((story, NEWER_JOBS) for story in (at_work, any_two, blackout)),
 )
 NEW_PLANS = _aimed(
     *(

@@ -51,6 +51,8 @@ VARIED_SUBMITTERS = {
     "diagonals-and-disks": (["joined", "environments-on-disk-norm"], 2),
     "symmetries": ([kind for kind in KINDS if kind.startswith("symmetric-")], 0.5),
     "samples": (["tiny-samples", "short-samples", "long-samples", "cold-lossy-samples"], 0.5),
+    "proofs": (["proved-norm", "proved-circuit"], 1),
+    "wide-and-parts": (["wide", "rows-in-parts"], 2),
     "instant": ([kind for kind in KINDS if kind.startswith("instant-")], 1),
 }
 # Those that `--clients` can name. A varied trial has no time for the last two.
@@ -112,10 +114,15 @@ def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
 
 
 def varied_calls() -> list[LibraryCall]:
-    from . import fermions, observables  # Only these need quimb.
+    from . import eigenvalues, fermions, observables  # The last two need quimb.
 
     fermions.parts()
-    return [fermions.weighted_fermions, observables.expectations, observables.amplitudes]
+    return [
+        fermions.weighted_fermions,
+        observables.expectations,
+        observables.amplitudes,
+        eigenvalues.eigenvalues,
+    ]
 
 
 def record(

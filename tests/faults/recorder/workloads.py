@@ -10,6 +10,7 @@ from functools import cache, cached_property, partial
 import numpy as np
 from numpy.random import Generator
 
+from bench.accuracy.decimals import in_decimals
 from bench.workloads import lossy, low_rank
 from bench.workloads.chain import Chain
 from bench.workloads.circuit import Grid
@@ -83,6 +84,18 @@ def _losing(rng: Generator, digits: float, lattice: Lattice) -> Problem:
 def _doubtful_if_split(rng: Generator) -> Problem:
     narrow = low_rank.doubtful_only_if_split(lossy.Field("complex", rng), digits=11)
     return shuffle(low_rank.with_ballast(narrow), rng)
+
+
+def _beyond_doubles(rng: Generator) -> Problem:
+    """It loses twelve digits, so its reference is made in decimals."""
+    narrow = lossy.second_eigenvector(lossy.Field("complex", rng), digits=12)
+    real, imaginary = (part.astype(float) for part in in_decimals(narrow).parts)
+    return lossy.widen(replace(narrow, reference=Scaled(real + 1j * imaginary)), 2**14)
+
+
+def _without_path(make: Callable[[Generator], Problem]) -> Callable[[Generator], Problem]:
+    """Only a job whose order is left to the planner can be proved."""
+    return lambda rng: replace(make(rng), ssa_path=None)
 
 
 def _plain(shape: Shape, opened: int = 0) -> Callable[[Generator], Problem]:
@@ -206,6 +219,14 @@ KINDS: dict[str, tuple[Callable[[Generator], Problem], dict]] = {
     "physical-ipeps-norm": (_physical("ipeps-d2"), {}),
     "physical-ising-real": (_physical("ising-ordered"), {}),
     "physical-circuit": (_physical("trotter-xx"), {}),
+    # These two run once, with a proof; the second only with `--clients proofs`, which forces it.
+    # With no gang size, they also follow their cluster and keep a narrow checkpoint.
+    "proved-norm": (_without_path(_physical("ipeps-d2")), {}),
+    "proved-circuit": (_without_path(_plain(Grid(2, 10, 160))), {}),
+    # It begins again in wide arithmetic.
+    "wide": (_beyond_doubles, {"gang_size": 3}),
+    # The middle of a row takes 128 MiB, twice over, so each row runs in parts.
+    "rows-in-parts": (_standard(Lattice("cylinder", 10, 12)), {}),
     # A node first tries these as instant jobs. It must give the last two up, and queue them.
     "instant-norm": (_plain(Lattice("square", 4, 6)), {}),
     "instant-circuit": (_standard(Grid(3, 4, 6), opened=2), {}),
@@ -230,6 +251,8 @@ def make_submission(kind: str, key: str, rng: Generator) -> Submission:
     draw = rng.random()
     keeps_signs = kind.endswith(("-real", "-norm", "-lossy-samples"))
     factor = 1 + draw if keeps_signs else np.exp(2j * np.pi * draw)
+    if kind == "wide":  # Any other factor would round, and its answer is that sensitive.
+        factor = 2.0 ** int(400 * draw)
     scaled = _tensors_to_scale(kind, problem)
     arrays = [a * factor if n in scaled else a for n, a in enumerate(problem.arrays)]
     npz = io.BytesIO(other_tensors)
