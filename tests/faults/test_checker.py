@@ -133,6 +133,14 @@ def miscalculated(id: str, result: dict, error: float) -> Record:
     )
 
 
+def run_once(assurance: str, error: float) -> Record:
+    result = RESULT | {"assurance": assurance, "error_estimate": 1e-11, "stats": {"runs": 1}}
+    return story(
+        done=sight(25, done(result=result)),
+        result=request("result", 26, sha256="abc", error=error),
+    )
+
+
 def miscalculated_and_bounded(flops: float, key: str = "key") -> Record:
     result = RESULT | {"assurance": "bounded", "stats": {"runs": 1, "flops": flops}}
     return story(
@@ -342,6 +350,7 @@ BREACHES = {
         story(done=sight(25, done(result=RESULT | {"stats": {"runs": 1}}))),
         story(result=request("result", 26, sha256="abc", error=1e-11)),
         lossy(ALARM, error=1e-3),
+        run_once("bounded", error=2e-11),
     ],
     "results_are_whole_and_final": [
         story(done=sight(25, done(slices_done=0))),
@@ -519,6 +528,7 @@ INNOCENT = {
     "a backup lacks a deleted job": restored(began=35, deleted=True),
     "three failures in two racks lose a checkpoint": checkpoint_lost_with("n1", "n2", "n3"),
     "a small bounded job misses a flipped bit": miscalculated_and_bounded(1e10),
+    "a certified job runs once": run_once("certified", error=1e-14),
     "resumed just in time": story(resumed=69.5),
     "checkpoints come a little late": computing(checkpoint_every=15),
     "a gang is behind its checkpoint": computing_beside_a_checkpoint(40),
