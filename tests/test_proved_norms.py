@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -17,7 +18,8 @@ from . import support
 from .test_first_voters import cut_power, running
 from .test_following import logs_of, most_resumed_from, saved_step, with_flags
 
-contract = partial(support.contract, threads=1, optimize=None)
+# Without a cap, the order depends on the memory that happens to be free.
+contract = partial(support.contract, threads=1, optimize=None, memory="2GiB")
 
 
 @pytest.fixture
@@ -36,6 +38,15 @@ def test_a_large_density_matrix_is_bounded_after_one_run() -> None:
     result = contract(problem, threads=3)
     assert_proved(problem, result)
     assert result.mantissa.dtype == np.result_type(*problem.arrays)
+
+
+def test_an_order_whose_last_corner_has_a_long_sum_is_mended() -> None:
+    """Most of these orders have one, and other corners that are too wide to be flattened."""
+    problem = physical_job("quench-d2", small=True)
+    network = problem.arrays, problem.inputs, problem.output
+    for memory, seed in product(["4GiB", "8GiB"], range(2)):
+        assert harrow.plan(*network, threads=1, memory=memory, seed=seed).form == "proved"
+    assert_proved(problem, contract(problem, threads=3, memory="4GiB"))
 
 
 def test_a_norm_that_is_done_sooner_than_its_proof_is_measured() -> None:
@@ -75,7 +86,8 @@ def test_a_proved_job_whose_run_underflows_keeps_that_run_and_is_measured() -> N
     problem = physical_job("ground-d2-honeycomb", small=True)
     shrunk = [np.where(abs(a) < 1e-13 * abs(a).max(), 1e-60, 1) * a for a in problem.arrays]
     problem = replace(problem, arrays=shrunk)
-    assert harrow.plan(problem.arrays, problem.inputs, problem.output).form == "proved"
+    plan = harrow.plan(problem.arrays, problem.inputs, problem.output, threads=1, memory="2GiB")
+    assert plan.form == "proved"
     result = contract(problem)
     support.assert_right(problem, result)
     assert (result.assurance, result.stats.runs) == ("measured", 2)

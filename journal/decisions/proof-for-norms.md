@@ -149,6 +149,9 @@ A random state's corner is a stage of 20 to 30 sites, and the product of their s
 - **The order within a stage.** Taking first the site with the most legs reached, as before, `quench-d3` needed a bond of 60 and 15.6 s. Taking the one that leaves the fewest legs open, it needs 18 and 0.85 s. `ground-d2` went from 40 to 27.
   The first form's "`quench-d3` fails" was so a wrong guess about the state: the chain's legs were badly ordered. The cylinders may suffer from the same.
 - **Flattening.** At width 17 the order for `quench-d2` had a sum of 2^18 terms, and a floor of 6e-9. Site by site the bound is 6.7e-12. The flattened order had from a seventh to 2.5 times the flops of the searched one, and is taken only if it adds under 30% to the work.
+- **Flattening only the narrow stages.** The small `quench-d2` was proved in some calls and not in others, which looked like a clock. It was the host's free memory, which sets the default cap and so picks among equally good orders.
+  Of ten orders, four ended with a corner whose sum had 2^18 terms, and missed by 3 bits. Flattening all stages took 8 to 10 times the flops, because of two harmless corners whose cuts then pass 16 legs. Another order could not be audited, and was given up at once.
+  Now the stages that widen no cut are flattened if all are too dear, and also where the first layout cannot be audited. All of 18 orders are proved, the mended ones for 3 to 15% more flops. The night's seven jobs at full size never needed it, in three seeds each.
 - **The test of dominance.** A failed attempt on a complex state with bonds of 3 first wrote 13 million merged entries, and planning took 21 s in place of 9 s on crowded cores.
   The likeliest value of a bond has a mean share of 0.95 to 0.99 in every state that was proved, 0.69 in `ipeps-d3`, and 0.44 to 0.60 in random states. Below 0.8 a short job is not tried.
   Attempts that fail now add 2 s to the planning of the plain night, and 2 s to that of the physical one, which computes for 7,000 s.

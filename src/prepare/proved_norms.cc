@@ -194,15 +194,15 @@ std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file,
                                               const std::optional<Prediction>& rival) const try {
   const Seconds most_work =
       rival ? rival->work * (kWorkOfCheckedRuns / kWorkOfProvedRun) : Seconds::max();
-  std::optional<Plan> plan = plan_one_run(std::nullopt, most_work);
-  std::optional<proof::Sweep> sweep = plan ? proof::sweep_of(norm_, plan->program) : std::nullopt;
-  if (!plan || !sweep) return std::nullopt;
+  std::optional<Plan> plan = plan_one_run(std::nullopt);
+  const Seconds work = plan->prediction.work;
+  std::optional<proof::Sweep> sweep = proof::sweep_of(norm_, plan->program);
+  if (work > most_work || !sweep) return std::nullopt;
   double flops = flops_for_proof(*plan);
-  if (!prove(*plan, *sweep, flops)) {
+  if (!plan->checks.audited || !prove(*plan, *sweep, flops)) {
     // A good order joins whole corners at once, by sums so long that they may spoil the bound.
-    const Seconds work = std::exchange(plan, std::nullopt)->prediction.work;
-    plan = plan_one_run(proof::flattened(norm_, *sweep),
-                        std::min(most_work, kMostGrowthByFlattening * work));
+    plan.reset();
+    plan = plan_flattened(*sweep, std::min(most_work, kMostGrowthByFlattening * work));
     sweep = plan ? proof::sweep_of(norm_, plan->program) : std::nullopt;
     if (!plan || !sweep || !prove(*plan, *sweep, flops)) return std::nullopt;
   }
@@ -213,8 +213,7 @@ std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file,
   return std::nullopt;
 }
 
-std::optional<Plan> ProvableNorm::plan_one_run(std::optional<SsaPath> path,
-                                               Seconds most_work) const {
+Plan ProvableNorm::plan_one_run(std::optional<SsaPath> path) const {
   PlanRequest request = submission_.plan;
   request.symmetry = false;
   request.path = std::move(path);
@@ -223,9 +222,23 @@ std::optional<Plan> ProvableNorm::plan_one_run(std::optional<SsaPath> path,
   const auto checks_for = [&](const Plan& one) {
     return checks_for_one_run(one, submission_.accuracy);
   };
-  plan = finish_plan(std::move(plan), checks_for, submission_, planning_);
-  if (!plan.checks.audited || plan.prediction.work > most_work) return std::nullopt;
-  return plan;
+  return finish_plan(std::move(plan), checks_for, submission_, planning_);
+}
+
+std::optional<Plan> ProvableNorm::plan_flattened(const proof::Sweep& sweep,
+                                                 Seconds most_work) const {
+  SsaPath tried;
+  for (const auto flattening : {proof::Flattening::kAllStages, proof::Flattening::kNarrowStages}) {
+    SsaPath path = proof::flattened(norm_, sweep, flattening);
+    if (std::exchange(tried, path) == path) break;
+    try {
+      Plan plan = plan_one_run(std::move(path));
+      if (plan.checks.audited && plan.prediction.work <= most_work) return plan;
+    } catch (const Refused&) {
+      continue;  // Its cuts are too wide.
+    }
+  }
+  return std::nullopt;
 }
 
 bool ProvableNorm::prove(Plan& plan, const proof::Sweep& sweep, double& flops) const {

@@ -27,7 +27,9 @@ class ProvableNorm {
                const Planning& planning);
 
   bool write_leaves(const Network& given, const LeafFile& given_file, const proof::Gauge& gauge);
-  std::optional<Plan> plan_one_run(std::optional<SsaPath> path, Seconds most_work) const;
+  Plan plan_one_run(std::optional<SsaPath> path) const;
+  // None if it cannot be audited, or is more work.
+  std::optional<Plan> plan_flattened(const proof::Sweep& sweep, Seconds most_work) const;
   bool prove(Plan& plan, const proof::Sweep& sweep, double& flops) const;
 
   proof::TrueNorm norm_;

@@ -1,6 +1,7 @@
 #include "proof/sweep.h"
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "base/error.h"
@@ -149,6 +150,75 @@ void list_sites(const TrueNorm& norm, Sweep& sweep) {
   }
 }
 
+// By stage: whether its sites, taken one by one, pass a wider cut than any stage ends with.
+std::vector<bool> wide_stages(const TrueNorm& norm, const Sweep& sweep) {
+  std::vector<bool> is_reached(norm.graph.sizes.size());
+  std::vector<double> peaks;
+  double cut = 0, widest = 0;  // In bits.
+  for (const Stage& stage : sweep.stages) {
+    double& peak = peaks.emplace_back();
+    for (const TensorId site : stage.sites) {
+      for (const IndexId leg : norm.graph.inputs[site]) {
+        cut += (is_reached[leg] ? -1 : 1) * std::log2(norm.graph.sizes[leg]);
+        is_reached[leg] = true;
+      }
+      peak = std::max(peak, cut);
+    }
+    widest = std::max(widest, cut);
+  }
+  std::vector<bool> is_wide;
+  for (const double peak : peaks) is_wide.push_back(peak > widest + 0.5);
+  return is_wide;
+}
+
+// Makes a path from a sweep's stages, which it must be given in their order.
+class PathMaker {
+ public:
+  explicit PathMaker(const Sweep& sweep) : sweep_(sweep) {}
+
+  // With the program's steps.
+  void keep(const Stage& stage) {
+    for (std::size_t place = stage.begin; place < stage.end; ++place)
+      pieces_[place] = {sweep_.leaves[place], place + 1};
+    for (const Intermediate& tensor : sweep_.intermediates) {
+      if (tensor.end <= stage.begin || tensor.end > stage.end) continue;
+      while (pieces_.at(tensor.begin).end < tensor.end) join_next(pieces_.at(tensor.begin));
+    }
+  }
+
+  void flatten(const TrueNorm& norm, const Stage& stage) {
+    std::size_t place = stage.begin;
+    const auto take_in = [&](TensorId leaf) {
+      pieces_[place] = {leaf, place + 1};
+      if (place++ > 0) join_next(pieces_.at(0));
+    };
+    for (const TensorId site : stage.sites) {
+      if (norm.is_cap(site)) continue;
+      for (std::size_t layer = 0; layer < norm.leaves_per_site(); ++layer)
+        take_in(site * norm.leaves_per_site() + layer);
+    }
+    while (place < stage.end) take_in(place);  // The changes of basis have the last numbers.
+  }
+
+  SsaPath path() && { return std::move(path_); }
+
+ private:
+  struct Piece {
+    TensorId tensor = 0;
+    std::size_t end = 0;
+  };
+
+  void join_next(Piece& piece) {
+    const Piece next = pieces_.at(piece.end);
+    path_.emplace_back(piece.tensor, next.tensor);
+    piece = {static_cast<TensorId>(sweep_.leaves.size() + path_.size() - 1), next.end};
+  }
+
+  const Sweep& sweep_;
+  std::map<std::size_t, Piece> pieces_;  // By their first place.
+  SsaPath path_;
+};
+
 }  // namespace
 
 std::optional<Sweep> sweep_of(const TrueNorm& norm, const Program& program) {
@@ -220,21 +290,17 @@ Sweep going_on_from(Sweep sweep, const std::vector<TensorId>& earlier_leaves,
   return sweep;
 }
 
-SsaPath flattened(const TrueNorm& norm, const Sweep& sweep) {
-  std::vector<TensorId> leaves;
-  for (const Stage& stage : sweep.stages) {
-    for (const TensorId site : stage.sites) {
-      if (norm.is_cap(site)) continue;
-      for (std::size_t layer = 0; layer < norm.leaves_per_site(); ++layer)
-        leaves.push_back(site * norm.leaves_per_site() + layer);
+SsaPath flattened(const TrueNorm& norm, const Sweep& sweep, Flattening flattening) {
+  const std::vector<bool> is_wide = wide_stages(norm, sweep);
+  PathMaker maker(sweep);
+  for (std::size_t k = 0; k < sweep.stages.size(); ++k) {
+    if (flattening == Flattening::kNarrowStages && is_wide[k]) {
+      maker.keep(sweep.stages[k]);
+    } else {
+      maker.flatten(norm, sweep.stages[k]);
     }
   }
-  for (TensorId change = leaves.size(); change < sweep.leaves.size(); ++change)
-    leaves.push_back(change);
-  SsaPath path;
-  for (std::size_t next = 1; next < leaves.size(); ++next)
-    path.emplace_back(next == 1 ? leaves[0] : leaves.size() + next - 2, leaves[next]);
-  return path;
+  return std::move(maker).path();
 }
 
 }  // namespace harrow::proof

@@ -43,7 +43,12 @@ std::vector<double> roundings_by_place(const Sweep& sweep);
 Sweep going_on_from(Sweep sweep, const std::vector<TensorId>& earlier_leaves,
                     const std::vector<double>& earlier_roundings);
 
-// It takes in the same sites one by one, so that no stage has long sums or many sites.
-SsaPath flattened(const TrueNorm& norm, const Sweep& sweep);
+enum class Flattening {
+  kAllStages,
+  kNarrowStages,  // Only those whose cuts then stay within the widest that a stage ends with.
+};
+
+// It takes in the sites of those stages one by one, which rids them of long sums.
+SsaPath flattened(const TrueNorm& norm, const Sweep& sweep, Flattening flattening);
 
 }  // namespace harrow::proof
