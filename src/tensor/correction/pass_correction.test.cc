@@ -112,7 +112,9 @@ TEST_P(EqualSamples, LoseTheirCommonErrorAndStayWithinTheirNoiseOnEachInstructio
     EXPECT_LT(heavy.mean, plain.mean / 20);
     for (const double root_of_weight : {0.9, 0.2, 0.1}) {
       const Errors sampled = errors(worst / root_of_weight);
-      EXPECT_LT(sampled.mean, plain.mean / 8) << root_of_weight;
+      // What is left is the noise of a mean of independent draws.
+      EXPECT_LT(sampled.mean, 4 * sampled.rms / std::sqrt(rows_.size)) << root_of_weight;
+      EXPECT_LT(sampled.mean, plain.mean / 4) << root_of_weight;
       EXPECT_LT(sampled.rms, worst / root_of_weight);
     }
   }
