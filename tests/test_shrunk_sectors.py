@@ -127,6 +127,26 @@ def test_a_loud_run_does_not_vouch_for_a_check_that_repeated_the_answer() -> Non
             contract(twice_cancelled(seed))
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue: see Z34")
+def test_such_a_loss_raises_in_one_problem_of_a_batch_too() -> None:
+    """In this shape, the first two columns share a block both with AVX2 and with AVX-512."""
+    legs, signs, loss = "abcdefg", np.ones(()), 2.0**-52
+    for _ in legs:
+        signs = np.multiply.outer(signs, [1, -1, 0])
+    matrix, difference = np.ones((3, 16)), np.zeros((2, 16))
+    matrix[1, 1], matrix[2, 1:], difference[:, :2] = -1, 0, [1, -1]
+    ends = [(np.array([1.0, -1, 1]), (leg,)) for leg in legs]
+    for seed in range(60):
+        rows = np.zeros((2, *signs.shape, 3))
+        rows[1, ..., 0] = abs(signs) * (1 + np.random.default_rng(seed).random())
+        rows[1, ..., 1] = 2.0**-60 * signs
+        rows.reshape(2, -1)[:, -1] = 1, 1e9 * loss
+        tensors = [(rows, ("t", *legs, "k")), (matrix, ("k", "n")), *ends, (difference, ("t", "n"))]
+        problem = replace(unsolved(tensors, ("t",)), ssa_path=sweep_path(len(tensors)))
+        with pytest.raises(harrow.Inexact):
+            contract(problem)[1]
+
+
 def test_a_steep_gauge_takes_one_further_run_and_raises_nothing() -> None:
     rng = np.random.default_rng(0)
     matrices, gauges = rng.normal(size=(12, 4, 4)), 2.0 ** rng.integers(-60, 60, (13, 4))

@@ -16,7 +16,7 @@ One such check and the loud run together overruled the running estimate, which h
 
 ## Fix
 
-The loud run can only raise an estimate. Overruling the running estimate takes six checks again. Now 0 of 400 pass.
+The loud run can only raise an estimate. Overruling the running estimate takes six checks again. Now 0 of 400 pass. Where the running estimate misses the cancellation, [the network still passes](Z34-two-columns-round-alike-in-a-check.md).
 
 The price falls on jobs whose running estimate misses the tolerance while their checks agree, as with a diagonal gauge that is multiplied into the tensors. They take 8 runs, where they took 3, and 7 in a5aaf695. A job of two runs is unchanged.
 
@@ -24,6 +24,7 @@ The price falls on jobs whose running estimate misses the tolerance while their 
 |---|---|
 | 700 symmetric lattices, a quarter of them with a gauge of up to 2^40 on each bond | 76 |
 | 340 norms and density matrices of simple-update states, in five forms of their weights | 0 |
+| 45 norms of such states, a third of them with environments | 5, all in one job with environments and its weights apart |
 | 3,000 small networks with steep weights | none to speak of: -1 |
 
 ## Other ways, only reasoned about
