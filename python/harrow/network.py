@@ -18,6 +18,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from .errors import Refused
+from .npz import write_npz
 from .symmetry.arrays import is_symmray
 from .symmetry.networks import in_own_shapes, plain_network
 from .values.numbers import Numbers
@@ -114,7 +115,7 @@ class Network:
 
     def write(self, file: IO[bytes]) -> None:
         """Writes the .npz file that the `harrow` command and the HTTP API take."""
-        np.savez(file, **self.entries())
+        write_npz(file, self.entries())
 
 
 def in_doubles_only(network: Network) -> Network:
