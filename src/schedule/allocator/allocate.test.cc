@@ -213,6 +213,21 @@ TEST_F(Allocate, SharesThatDeathsHaveMadeUnequalAreEvenedOut) {
   }
 }
 
+TEST_F(Allocate, AJobThatOneNodeWouldBeSlowToRestoreStillSharesTheManyHostsThatItHas) {
+  for (const std::string host : {"", "only"}) {
+    queue_.clear();
+    nodes_.clear();
+    add_nodes(64, 64 * GiB, host, 64);
+    JobShape& shape = submit("a", "ann", 1, 60, 2000).shape;
+    shape.checkpoint_bytes = 2 * GiB;
+    shape.resume_time = Seconds{25};
+    settle();
+    submit("b", "bob", 1, 60, 2000);
+    wait(Seconds{2});
+    EXPECT_EQ(held("b"), host.empty() ? 32u : 4u);
+  }
+}
+
 TEST_F(Allocate, TheOddNodeIsNotHandedToAndFro) {
   add_nodes(5);
   submit("a", "ann", 1, 9, 1e6);

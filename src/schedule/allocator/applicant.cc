@@ -1,5 +1,7 @@
 #include "schedule/allocator/applicant.h"
 
+#include <set>
+
 #include "plan/tunables.h"
 #include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
@@ -58,6 +60,17 @@ Seconds Applicant::least_running_time() const {
   const Seconds cost = kRegroupTime + 2 * (transfer + shape.remake_time);
   return std::min(kRunningTimePerRestart * restart_time(shape),
                   kRunningTimePerRestart * cost + restart_time(shape));
+}
+
+// A preempted job may have to resume on its fewest nodes. One that shrinks keeps its target, and
+// where nodes are large, that may be many times as many hosts, each with its disk and link.
+Seconds Applicant::worth_of_regrouping() const {
+  std::set<std::string_view> hosts;
+  for (const Borrowed& one : loan.nodes) hosts.insert(one.host);
+  const double usual = entry->shape.usual_nodes();
+  const double share = usual / std::max<double>(usual, std::min(hosts.size(), target));
+  const Seconds forming = kRunningTimePerRestart * kRegroupTime;
+  return forming + share * (least_running_time() - forming);
 }
 
 bool Applicant::can_use(const LiveNode& node) const {

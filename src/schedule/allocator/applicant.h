@@ -84,8 +84,10 @@ struct Applicant {
   Seconds running_for() const { return now - loan.running_since.value_or(now); }
   // On the nodes that it has, or else needs. Once it has overrun its prediction, by its own pace.
   Seconds time_left() const;
-  // It runs for so long before it is preempted, and is regrouped only to save as much.
+  // It runs for so long before it is preempted.
   Seconds least_running_time() const;
+  // It is shrunk to its target only to save as much.
+  Seconds worth_of_regrouping() const;
 
   bool uses(const NodeRef& node) const {
     return std::ranges::binary_search(demand().in_use, node.id);

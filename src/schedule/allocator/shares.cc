@@ -78,11 +78,12 @@ void even_out(std::vector<Applicant>& jobs, const NodePool& pool) {
   for (Applicant& giver : jobs) {
     if (takers.empty() || giver.held() <= giver.target || !is_settled(giver)) continue;
     const std::vector<Borrowed> nodes = giver.in_order_of_keeping();
+    const Seconds worth = giver.worth_of_regrouping();
     const auto should_have_them = [&](const Applicant* taker) {
       const bool unfair = held[giver.entry->owner] > held[taker->entry->owner] + 1 ||
                           2 * size_of(*taker) < taker->target;
       const Seconds saved = taker->time_on(size_of(*taker)) - taker->time_on(taker->target);
-      return unfair && std::min(saved, giver.time_left()) > giver.least_running_time() &&
+      return unfair && std::min(saved, giver.time_left()) > worth &&
              std::any_of(nodes.begin() + giver.target, nodes.end(),
                          [&](const Borrowed& one) { return pool.suits(*taker, one.node); });
     };
