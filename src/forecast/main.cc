@@ -28,7 +28,7 @@ Hardware parse_hardware(const json& given) {
                     .oversubscription = given.value("oversubscription", 1.0)};
   for (const json& host : given.at("rates")) {
     Rates& rates = hardware.rates.emplace_back();
-    for (const auto& [name, rate] : kRateFields) rates.*rate = host.at(name);
+    for (const auto& [name, rate] : kRateFields) rates.*rate = host.value(name, 0.0);
   }
   return hardware;
 }

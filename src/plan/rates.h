@@ -8,6 +8,8 @@ namespace harrow {
 
 // All hold while every core of the host is busy. A figure of 0 is not known.
 struct Rates {
+  static constexpr std::size_t kFirstFields = 7;
+
   // Per second.
   double flops_per_core = 0;          // Of a multiply.
   double run_flops_per_core = 0;      // Of a fused run, weighted as in RunCost.
@@ -18,6 +20,9 @@ struct Rates {
   // The computing time that a node loses for each second's worth of traffic: about 1 where its
   // cores move the bytes, and near 0 where only the link is slow.
   double network_load = 0;
+  // Per second: tiny ones, in rounds in which each member waits for one from every other. It tells
+  // what each further member delays an exchange. Since format 9, and only between hosts.
+  double network_messages_per_node = 0;
 
   bool operator==(const Rates&) const = default;
 };
@@ -43,7 +48,8 @@ inline constexpr std::array kRateFields{
     RateField{"network_bytes_per_node", &Rates::network_bytes_per_node},
     RateField{"network_bytes_per_link", &Rates::network_bytes_per_link},
     RateField{"disk_bytes_per_node", &Rates::disk_bytes_per_node},
-    RateField{"network_load", &Rates::network_load}};
+    RateField{"network_load", &Rates::network_load},
+    RateField{"network_messages_per_node", &Rates::network_messages_per_node}};
 
 // Takes from `fallback` the figures that `rates` does not know.
 Rates completed(Rates rates, const Rates& fallback);

@@ -84,6 +84,9 @@ inline constexpr double kLeastMessages = 2;
 inline constexpr Seconds kPieceTime{0.5e-6};
 // Members wait for the slowest one's last message.
 inline constexpr Seconds kExchangeLatency{300e-6};
+// Between hosts, an exchange and the vote after it delay a gang by so many of the survey's
+// meetings. See journal/decisions/gangs-that-wait.md.
+inline constexpr double kMeetingsPerExchange = 4;
 // Of any operation, of each run on a block, and of each step in it, however small.
 inline constexpr Seconds kOperationTime{1e-6};
 inline constexpr Seconds kRunTime{1e-6};

@@ -20,6 +20,8 @@ Rates coarsely(const Rates& measured) {
        {&Rates::flops_per_core, &Rates::network_bytes_per_node, &Rates::disk_bytes_per_node}) {
     rates.*rate = coarsely(measured.*rate, rates.*rate);
   }
+  if (measured.network_messages_per_node > 0)
+    rates.network_messages_per_node = coarsely(measured.network_messages_per_node, 1);
   // The search weighs kernels, and ways of sending, against each other as they were modelled.
   const double scale = rates.flops_per_core / kNominalRates.flops_per_core;
   rates.run_flops_per_core *= scale;
@@ -49,7 +51,9 @@ bool ClusterRates::known() const {
 
 Rates ClusterRates::of_gang(Rank size) const {
   Rates rates = quantile_of(by_node_, 1.0 / (size + 1));
-  rates.network_load = quantile_of(by_node_, 0.5).network_load;
+  const Rates median = quantile_of(by_node_, 0.5);
+  rates.network_load = median.network_load;
+  rates.network_messages_per_node = median.network_messages_per_node;  // Its cost grows by itself.
   return completed(rates, kNominalRates);
 }
 

@@ -49,5 +49,14 @@ TEST(ClusterRates, APinnedRateCountsAsItIs) {
   EXPECT_EQ(rates.of_gang(2).flops_per_core, 40e9);
 }
 
+TEST(ClusterRates, TheMedianRateOfMessagesReachesTheSearchCoarselyAndEveryGangAsItIs) {
+  const HostRates hosts{{"a", {.rates = {.network_messages_per_node = 700}}},
+                        {"b", {.rates = {.network_messages_per_node = 2200}}},
+                        {"c", {.rates = {.network_messages_per_node = 3300}}}};
+  const ClusterRates rates({{.host = "a"}, {.host = "b"}, {.host = "c"}}, hosts);
+  EXPECT_EQ(rates.for_search().network_messages_per_node, 2048);
+  EXPECT_EQ(rates.of_gang(3).network_messages_per_node, 2200);
+}
+
 }  // namespace
 }  // namespace harrow

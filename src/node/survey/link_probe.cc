@@ -36,6 +36,14 @@ void LinkProbe::meet() {
   least_in_gang(transport_, 0);
 }
 
+Seconds LinkProbe::time_meetings(Seconds duration) {
+  meet();
+  const auto start = Clock::now();
+  std::uint64_t meetings = 1;
+  while (least_in_gang(transport_, Clock::now() - start < duration)) ++meetings;
+  return Seconds(Clock::now() - start) / meetings;
+}
+
 Seconds LinkProbe::time_turns(Seconds duration, const std::function<void()>& work) {
   const auto start = Clock::now();
   for (std::uint64_t done = 0;;) {

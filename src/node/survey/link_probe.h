@@ -24,6 +24,9 @@ class LinkProbe {
   // Returns once all have called it.
   void meet();
 
+  // The mean time of one meeting after another, over about `duration`.
+  Seconds time_meetings(Seconds duration);
+
   // The mean time of a turn, over about `duration`. Each calls `work` before it sends.
   Seconds time_turns(
       Seconds duration, const std::function<void()>& work = [] {});

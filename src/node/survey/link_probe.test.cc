@@ -54,5 +54,19 @@ TEST(LinkProbe, AMemberThatLeavesEndsTheRounds) {
   EXPECT_THROW(LinkProbe(*transports[0], 64 * KiB, 0).time_turns(Seconds(60)), GangBroken);
 }
 
+TEST(LinkProbe, AllEndTheirMeetingsTogetherWhateverTimeTheyWanted) {
+  LocalGang nodes(3);
+  const auto transports = nodes.form();
+  std::vector<std::jthread> members;
+  for (const auto& transport : transports) {
+    members.emplace_back([&] {
+      LinkProbe links(*transport, 96 * KiB, 0);
+      const Seconds wanted{transport->rank() == 1 ? 0.02 : 3600};
+      EXPECT_GT(links.time_meetings(wanted), Seconds{});
+      links.meet();
+    });
+  }
+}
+
 }  // namespace
 }  // namespace harrow::survey

@@ -84,6 +84,10 @@ Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Tra
   links.meet();
   rates.network_load =
       std::min(measure_load(links, kernels, turn, survey.link_time), survey.most_load);
+  if (survey.meeting_time > Seconds{}) {
+    const Seconds meeting = links.time_meetings(survey.meeting_time);
+    rates.network_messages_per_node = (transport.size() - 1) / meeting.count();
+  }
   return rates;
 }
 

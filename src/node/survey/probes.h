@@ -18,6 +18,7 @@ namespace harrow::survey {
 struct Survey {
   static constexpr char kName[] = "survey";
   using Reply = Rates;
+  static constexpr std::size_t kFirstFields = 6;
 
   std::string name;  // No two surveys share one.
   Rank rank = 0;
@@ -25,6 +26,7 @@ struct Survey {
   Seconds link_time{};
   double most_load = 1;
   bool times_disk = false;  // One node of a host does.
+  Seconds meeting_time{};   // For Rates::network_messages_per_node, if at all. Since format 9.
 };
 
 class Probes {

@@ -29,6 +29,8 @@ inline constexpr std::size_t kBlocks = 8;
 // Links are timed this long, alone and again beside computing.
 inline constexpr Seconds kLoopbackTime{0.08};
 inline constexpr Seconds kNetworkTime{1};
+// Dozens of meetings, even where each takes 10 ms.
+inline constexpr Seconds kMeetingTime{0.5};
 // As a member has several blocks in a phase.
 inline constexpr unsigned kTurnsAtOnce = 4;
 // A typical exchange moves this share of a node's cap.

@@ -243,7 +243,7 @@ Cost CostModel::cost_of(const Multiply& multiply, const GangRates& rates) const 
   const double owners = count_owners_asked(geometry, block_map, block_map.owner(blocks / 2, blocks),
                                            multiply.window_elements);
   const double seconds = rates.network(mean.elements, mean.messages, kBusyShareOfOwners * owners);
-  return {.time = Seconds(rates.replicated_turns() * seconds),
+  return {.time = Seconds(rates.replicated_turns() * seconds + rates.meeting()),
           .bytes_sent =
               std::min<double>(gang_size, blocks) * mean.elements * size_of(program_.element)};
 }

@@ -109,6 +109,11 @@ double GangRates::run_overhead(double steps) {
   return kRunTime.count() + steps * kRunStepTime.count();
 }
 
+double GangRates::meeting() const {
+  const double messages = profile_.rates.network_messages_per_node;
+  return messages > 0 ? kMeetingsPerExchange * (gang_size_ - 1) / messages : 0;
+}
+
 double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
                            double elements) const {
   if (from.empty() || std::ranges::equal(from, to)) return 0;
@@ -122,7 +127,7 @@ double GangRates::exchange(std::span<const Mode> from, std::span<const Mode> to,
   const double messages = links / blocks_per_message(bytes, bytes / parts, blocks / gang_size_);
   const double per_block = pieces_per_block * kPieceTime.count() +
                            network(share * block, messages, std::max(links, kLeastBusyLinks));
-  return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() : 0);
+  return turns(blocks) * per_block + (share > 0 ? kExchangeLatency.count() + meeting() : 0);
 }
 
 double GangRates::overlapped(double computing, double traffic, double turns) const {

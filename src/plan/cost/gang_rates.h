@@ -45,6 +45,10 @@ class GangRates {
   double network(double elements, double messages, double busy_links) const;
   static double run_overhead(double steps);
 
+  // What the gang loses each time that its members depend on each other's data, however little it
+  // is. Whatever delays one member then delays all, so this grows with their number.
+  double meeting() const;
+
   // The gang's time to move a tensor of `elements` between two sets of block modes.
   double exchange(std::span<const Mode> from, std::span<const Mode> to, double elements) const;
 

@@ -46,5 +46,18 @@ TEST(GangRates, TheLastModesOfAnAlignedGangMoveNothing) {
   EXPECT_GT(share_sent(from, to, 3), 0);
 }
 
+TEST(GangRates, WhereMembersAreSlowToMeetAWideGangExchangesMoreSlowlyThanANarrowOne) {
+  const Modes from{{0, 16}, {1, 16}}, to{{2, 16}, {1, 16}};
+  const auto exchange = [&](double messages, Rank gang_size) {
+    ClusterProfile profile{.nodes = 512};
+    profile.rates.network_bytes_per_node = 100e6;
+    profile.rates.network_messages_per_node = messages;
+    return GangRates(profile, ElementType::kComplex128, gang_size).exchange(from, to, 0x1p22);
+  };
+  EXPECT_GT(exchange(2e3, 256), 2 * exchange(2e3, 32));
+  EXPECT_LT(exchange(1e6, 256), exchange(1e6, 32) / 2);
+  EXPECT_EQ(exchange(2e3, 1), exchange(0, 1));
+}
+
 }  // namespace
 }  // namespace harrow
