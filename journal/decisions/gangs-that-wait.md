@@ -31,3 +31,11 @@ So the planner chose 128 or 256 nodes for most jobs, and the allocator lent them
 
 - **That bytes would bound the night.** They need a tenth of its time. The slowest wide gangs sent 2 to 7 MB/s a member, on links of 100.
 - **That TCP was at fault,** by pacing or by repeats. Connections were paced at 200 MB/s, and the mean machine repeated at most 11 segments a second.
+
+## What they gave
+
+The physical night took 42 s where it had taken 94, on the same machines, with the first two changes. **They were not measured apart.** On a slower set it took 70 s against 102, with other work included.
+Each is one run. The faster client showed no clear gain there: 90% of the uploads had come after 7 to 8 s, against 9 to 12 s on the faster machines with the old client.
+
+The cost is that some long jobs now get a gang of one, and cannot grow when the cluster empties. They were the last on the slower set. A smaller factor than four might do better there.
+Exchanges of 48 bits were not extended to more jobs, since bytes were not what bound this night.

@@ -1,7 +1,7 @@
 # Where the night's time goes
 
 **With one node to a host, machines computed for 6% of the night and waited for their gangs for 58%. Wide gangs were slower than narrow ones.**
-The physical night took 115 s, eleven times what its own bytes need.
+The physical night took 115 s, eleven times what its own bytes need. [The changes that followed](../decisions/gangs-that-wait.md) made it 1.5 to 2.2 times as fast, which is still 4 to 7 times the limit.
 
 ## The questions
 
@@ -21,7 +21,7 @@ The machines share their processors with strangers: during the night the median 
     harrow node ... --memory 6GiB --threads 2 --checkpoint-seconds 30 --rack RACK    # 16 racks, with TLS
     bench/run night --physical --at-once --address ... --time-table FILE
 
-Three busy nodes were killed in each physical night, about 6 s apart. Their timesheets went with them. Every answer of every run was right, to 3e-13 or better.
+Three busy nodes were killed in each physical night, 6 to 8 s apart, unless a table says otherwise. Their timesheets went with them. Every answer of every run was right, to 3e-13 or better.
 
 **The limit** is the largest of three times: the run's flops at the sum of all nodes' measured zgemm rates; its bytes at the sum of their measured all-to-all rates; and the same for the longest job, on the nodes that its plan can use.
 It therefore depends on the plans. The flops alone need under a second, but no plan can use 499 machines without sending.
@@ -99,3 +99,88 @@ By the kernels' own counters, the mean machine was idle for 70 to 94% of each te
 | plain, with no kill | 6 GiB | 64.6 | 8.8 | 29.1 | 48.6 | 9% | 36% | 37% |
 
 **Little of the gain since a5aaf695 held.** The median answer came 1.13 times as soon. The whole night's 1.35 is the luck of one job, which took seven runs at a5aaf695.
+
+## After the changes
+
+A second set of 499 machines measured half the flops and half the bytes a second, so compare only within a set. "Before" is the commit just before the changes, with the newest planner of its time.
+
+| set | night | | s | limit, s | half of the answers, s | 90% | computing | waiting for its gang | no job |
+|---|---|---|---|---|---|---|---|---|---|
+| first | physical | before | 93.9 | 7.9 | 24.7 | 46.4 | 6% | 52% | 32% |
+| first | physical | with meetings and cheaper recalls | **41.9** | 6.3 | 19.3 | 34.2 | 11% | 29% | 46% |
+| second | physical | before, but with the faster client | 101.6 | 14.0 | 36.2 | 74.5 | 9% | 40% | 35% |
+| second | physical | all changes | **69.6** | 15.9 | 30.4 | 50.9 | 9% | 34% | 37% |
+| second | plain, with no kill | all changes | 72.5 | 17.3 | 34.6 | 64.6 | 13% | 30% | 38% |
+| second | physical `--times 4`, with no kill | all changes | 101.0 | 32.2 | 44.4 | 73.9 | 17% | 28% | 32% |
+
+The first pair differs only by those two changes. The last three rows also have later work on other parts, such as proved norms, and in the physical one only two gangs lost a member.
+**Nothing gave way under four times the load:** 160 right answers, 5,700 an hour, and no gang broke. Its last job was accepted after 42 s, and the slowest 1% of status requests took 0.9 s.
+
+The physical night with all changes, on the second set:
+
+|  | seconds |
+|---|---|
+| **from the first submission to the last answer** | 69.6 |
+| 39.6 TFlop at 45.70 TFlop/s | 0.9 |
+| 284 GB at 31 GB/s | 9.1 |
+| `quench-d4` alone, on the 2 nodes it can use | 15.9 |
+| **the limit, which is the largest; the run took 4.4 times that** | 15.9 |
+
+| phase | of | half had finished, s | 90% | the last |
+|---|---|---|---|---|
+| upload and unpacking | 40 machines | 5.8 | 8.3 | 13.1 |
+| planning | 40 machines | 8.1 | 13.2 | 16.5 |
+| storing and accepting | 40 jobs | 16.0 | 21.7 | 27.8 |
+| queued | 39 jobs | 11.1 | 19.1 | 21.7 |
+| first run | 461 machines | 46.9 | 54.2 | 60.2 |
+| checks | 206 machines | 28.1 | 50.7 | 68.8 |
+| answer | 40 jobs | 30.4 | 50.9 | 69.6 |
+| **all work** | 496 machines | 47.6 | 54.3 | 68.9 |
+
+| request | count | typical | slowest 1% |
+|---|---|---|---|
+| a submission, until it is accepted, s | 40 | 15.7 | 27.1 |
+| a job, until its answer, s | 40 | 29.5 | 69.2 |
+| a status, ms | 261 | 117.7 | 1361.2 |
+
+| up to the 90%, at 54.3 s | of 496 machines' time |
+|---|---|
+| waiting: no job | 36.9% |
+| waiting: for the gang's votes | 17.5% |
+| waiting: for peers' data | 16.3% |
+| sending: its messages have not all left | 9.4% |
+| computing | 8.5% |
+| recovery: reading a checkpoint | 5.9% |
+| waiting: for the plan and leaves | 2.1% |
+| waiting: in a gang, for its next task | 1.6% |
+| waiting: a gang starts | 0.9% |
+| on disk: standing still for a checkpoint | 0.5% |
+| planning | 0.4% |
+| on disk: storing and adding sums | 0.1% |
+
+| last jobs | accepted, s | first step | answered | TFlop, GB | gangs | computing | slowest member over the median | faults |
+|---|---|---|---|---|---|---|---|---|
+| `quench-d4` | 9.4 | 8.9 | 69.6 | 2.9, 0 | 1 | 99% | 1.1 | 0 |
+| `ground-d3` | 9.8 | 8.8 | 61.1 | 1.2, 0 | 1 | 96% | 1.6 | 0 |
+| `quench-d3` | 21.2 | 17.3 | 55.0 | 2.2, 19 | 1, 64 | 13% | 3.7 | 0 |
+| `overlap-d2` | 8.3 | 7.6 | 53.6 | 6.5, 68 | 64, 35, 62, 9, 28 | 16% | 4.1 | 0 |
+| `ground-d2` | 9.0 | 7.4 | 50.9 | 2.9, 67 | 128, 98 | 9% | 7.8 | 0 |
+
+The last two jobs each ran on single nodes, and computed all the time, while most machines had no job. The planner found no gang that it expected to be faster on these links.
+
+### A lost rack
+
+On the second set, with nodes of 64 MiB, `bench/run rack` ran 18 lattices of 12 × 70 in parts, each on 24 nodes. All 31 nodes of one rack were killed while seven still ran.
+One job lost members. It was making steps from its checkpoint within 30 s, and counted two recoveries; the second is unexplained. All 18 answers were right to 2e-14, and all 30 stored results were intact.
+The benchmark itself gave up, since eleven jobs had ended before the loss, so the answers were compared afterwards. Equal jobs on equal gangs took 46 to 130 s with no fault.
+
+## What stands in the way of twice the limit
+
+| what | the measurement |
+|---|---|
+| The night's start | The limit is 6 to 16 s, and the last job is accepted after 16 to 28 s. The client's one process, planning (up to 9 s for a job that runs for 5) and storing each take a part. The faster client hardly moved the last upload, so the client has another cost that was not found. |
+| Late members | A gang goes at the pace of its latest member. Members still wait three times as long as they compute, and the slowest computes 3 to 8 times as slowly as the median. A gang keeps such a member, since all its members mostly wait. |
+| Jobs that cannot spread | A D=4 lattice has hundreds of exchanges, and a meeting of 32 takes 10 to 40 ms. So it runs no faster on 32 nodes than on a few, and 40 jobs leave 37 to 46% of the machines' time without a job. |
+| Regrouping | Reading checkpoints takes 2 to 6%. Under four times the load, one job had 13 sizes of gang. |
+
+Much of this is the fault of these machines. Real hosts meet in well under a millisecond, and production's jobs last for hours. Neither was measured.
