@@ -146,6 +146,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A cheap control plane](decisions/cheap-control-plane.md) | gRPC to etcd, with renewals on a stream. It takes 4.7% of the night, and the aim of 4% with the nodes' threads was missed. |
 | [Tiny jobs, full queues and crowds](decisions/instant-jobs.md) | The node that receives a tiny job contracts it. Clients wait for room, and pollers share reads. |
 | [Wide gangs](decisions/wide-gangs.md) | Links are made when they are needed, and reports are relayed. |
+| [Gangs that wait](decisions/gangs-that-wait.md) | Between hosts, wide gangs were slower than narrow ones. Plans now count what each member delays an exchange. |
 | [The ledger under load](decisions/ledger-under-load.md) | In a large cluster, followers serve the nodes, and the voters' hosts do not compute. |
 | [The control plane](decisions/control-plane.md) | etcd took 6.7% of a night's cores. Where a stale answer costs only time, ask one member. |
 | [Gangs that broke on sound machines](decisions/busy-members.md) | A coordinator forms a new gang before it dismisses the old, and is more patient in a large cluster. |
@@ -192,6 +193,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
 | [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with each kind of check. |
 | **[Where the night's time goes](measurements/where-the-time-goes.md)** | On 499 machines with one node each, beside the hardware's limit. |
+| [Trials of weights, sweeps and eigenvectors](measurements/trials-of-weights-sweeps-and-eigenvectors.md) | Checked independently of the code. They found Z30 to Z34. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Its two gaps have since been closed. |
@@ -842,6 +844,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z31](bugs/Z31-an-atol-brought-alarms-to-a-sound-matrix.md) | An `atol` brought alarms to a sound matrix |
 | [Z32](bugs/Z32-a-high-tolerance-mixed-eigenvectors.md) | A high tolerance mixed eigenvectors |
 | [Z33](bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md) | The loud run vouched for a repeated loss |
+| [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns round alike in a check (open) |
 | [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
 | [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |
 | [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |
