@@ -8,6 +8,7 @@ import pytest
 
 from .checker import Record, check
 from .checker.figures import recoveries
+from .checker.liveness import GOING_WIDE
 from .checker.verdict import CHECKS
 from .driver.episodes import ADDED, EXTRA, NEVER_LEFT_OUT, draw_episodes
 from .night.verdict import each_struck_job_resumes
@@ -529,6 +530,7 @@ INNOCENT = {
     "three failures in two racks lose a checkpoint": checkpoint_lost_with("n1", "n2", "n3"),
     "a small bounded job misses a flipped bit": miscalculated_and_bounded(1e10),
     "a certified job runs once": run_once("certified", error=1e-14),
+    "a job is paused to go wide": story(need=sight(24, WAITS_FOR_A_PLAN | {"reason": GOING_WIDE})),
     "resumed just in time": story(resumed=69.5),
     "checkpoints come a little late": computing(checkpoint_every=15),
     "a gang is behind its checkpoint": computing_beside_a_checkpoint(40),

@@ -12,6 +12,7 @@ from .safety import Breaches
 
 RESUME_SECONDS = 60
 TOLERATED_FAILURES = 2
+GOING_WIDE = "it is being planned again, in wide arithmetic, since doubles have lost its digits"
 FEWEST_NODES = 5
 # A checkpoint is written before it is reported, and a fault may have struck it then.
 CHECKPOINT_WRITE_SECONDS = 3
@@ -358,6 +359,8 @@ def pauses_give_their_figures(record: Record) -> Breaches:
             reason = sight.status["reason"] or ""
             needed = _planned(job, sight.returned)["plan"]["min_nodes"]
             short = len(record.nodes) - len(_long_stopped(record, sight)) < needed
+            if reason == GOING_WIDE and not short:  # It lacks nothing, so it has no figure to give.
+                continue
             if not re.search(rf"\b{needed}\b" if short else r"\d", reason):
                 yield sight.returned, f"job {job.id} is paused with the reason {reason!r}"
 

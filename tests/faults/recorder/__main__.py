@@ -28,6 +28,7 @@ from .clients import (
     submit_jobs,
     use_the_library,
 )
+from .eigenvalues import eigenvalues
 from .restoring import restore_elsewhere
 from .users import issue_tokens, pry
 from .workloads import KINDS, prepared
@@ -60,6 +61,7 @@ NAMED_SUBMITTERS = VARIED_SUBMITTERS | {
     "second-plans": (["falling-back"], 1),
     "physical": ([kind for kind in KINDS if kind.startswith("physical-")], 2),
 }
+NAMED_CALLS = {"eigenvalues": eigenvalues}  # Those of the library that `--clients` can name.
 LONG_RUNS_SUBMITTERS = {"runs": (["long-runs"], 0)}
 USERS_KINDS = ["fat-long", "small-slices"]
 USERS_REST_SECONDS = 2
@@ -81,7 +83,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--long-runs", action="store_true", help="adds a client with such jobs")
     parser.add_argument("--varied", action="store_true", help="adds clients with more kinds of job")
     parser.add_argument(
-        "--clients", nargs="*", choices=NAMED_SUBMITTERS, help="adds only these of those clients"
+        "--clients",
+        nargs="*",
+        choices=[*NAMED_SUBMITTERS, *NAMED_CALLS],
+        help="adds only these of those clients",
     )
     parser.add_argument("--folders", type=json.loads, default={}, help='{"NODE": "DATA", ...}')
     parser.add_argument("--backup", type=Path, help="a folder to restore at the end, if it exists")
@@ -114,15 +119,10 @@ def be_a_user(admins: Shared, apis: dict[str, Api]) -> None:
 
 
 def varied_calls() -> list[LibraryCall]:
-    from . import eigenvalues, fermions, observables  # The last two need quimb.
+    from . import fermions, observables  # Only these need quimb.
 
     fermions.parts()
-    return [
-        fermions.weighted_fermions,
-        observables.expectations,
-        observables.amplitudes,
-        eigenvalues.eigenvalues,
-    ]
+    return [fermions.weighted_fermions, observables.expectations, observables.amplitudes]
 
 
 def record(
@@ -168,11 +168,13 @@ def main() -> None:
         arguments.address, arguments.token_file.read_text().strip(), arguments.ca_file
     )
     clients = SUBMITTERS | (VARIED_SUBMITTERS if arguments.varied else {})
-    clients |= {name: NAMED_SUBMITTERS[name] for name in arguments.clients or ()}
+    named = arguments.clients or ()
+    clients |= {name: NAMED_SUBMITTERS[name] for name in named if name in NAMED_SUBMITTERS}
     clients |= LONG_RUNS_SUBMITTERS if arguments.long_runs else {}
     for kind in itertools.chain(USERS_KINDS, *(kinds for kinds, _ in clients.values())):
         prepared(kind)
     calls = varied_calls() if arguments.varied else []
+    calls += [call for name, call in NAMED_CALLS.items() if arguments.varied or name in named]
     users = issue_tokens(api) if arguments.with_user else {}
     history = EventLog(arguments.history, nodes=list(api.addresses), seed=arguments.seed)
     folders = {node: Path(folder) for node, folder in arguments.folders.items()}
