@@ -76,7 +76,7 @@ def nodes_above(watch: PeakWatch, bound: int) -> dict[str, int]:
     return {node.id: peak for node, peak in peaks if peak > bound}
 
 
-def nodes_seen_only_in_full_gangs(job: harrow.Job, gang_size: int) -> set[str]:
+def nodes_of_full_and_smaller_gangs(job: harrow.Job, gang_size: int) -> tuple[set[str], set[str]]:
     """Watches the job to its end. Unequal shares have the bound of the smallest gang."""
     full, smaller = set(), set()
 
@@ -88,7 +88,7 @@ def nodes_seen_only_in_full_gangs(job: harrow.Job, gang_size: int) -> set[str]:
         return status.ended
 
     eventually(has_ended)
-    return full - smaller
+    return full, smaller
 
 
 @pytest.fixture(scope="module", params=[1, 3], ids="{} threads".format)
@@ -111,14 +111,15 @@ def test_no_node_exceeds_the_bound_of_a_random_plan(small_cluster, number):
         slices = rng.choice([1, 1, 2]) if max(problem.size_dict.values(), default=1) > 1 else 1
         with PeakWatch(nodes) as watch:
             job = submit(client, problem, gang_size=gang_size, min_slices=slices, seed=seed)
-            members = nodes_seen_only_in_full_gangs(job, gang_size)
+            full, smaller = nodes_of_full_and_smaller_gangs(job, gang_size)
             assert_right(problem, job.result(PATIENCE_SECONDS))
         plan = job.status().plan
-    # Nodes that are left over make a smaller gang, if they are enough. Each of them holds more.
+    # Each node of a smaller gang holds more. One that comes late may run the check alone. Those
+    # that are left over make such a gang too, if they are enough, which may end before it is seen.
     left_over = NODES % gang_size if NODES % gang_size >= plan.min_nodes else 0
     above = nodes_above(watch, plan.peak_node_bytes)
-    assert len(above) <= left_over
-    assert not members & above.keys()
+    assert above.keys() <= smaller or len(above) <= left_over
+    assert not (full - smaller) & above.keys()
     assert not nodes_above(watch, plan.min_nodes_peak_bytes)
 
 
