@@ -198,6 +198,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
 | [A review of the proof for norms](measurements/review-of-the-proof-for-norms.md) | No wrong step, and no bound too low in 30,933 proofs. Its two gaps have since been closed. |
 | [A review of the proof for circuits](measurements/review-of-the-proof-for-circuits.md) | The theorem holds, but two faults lay at its edges. |
+| [A review of both proofs, as defaults](measurements/review-of-both-proofs-as-defaults.md) | No limit was too low in 15,000 trials. Two faults of a processor went unseen, and are fixed. |
 | [Faults against the new kinds of job](measurements/faults-against-the-new-kinds-of-job.md) | Changes of plan, wide runs, eigenvalues, parts, the upgrade from format 8 and repeated backups. They found Z20 and Z21. |
 | [Trials of lifted sums, wide runs and eigenvalues](measurements/trials-of-lifted-sums-wide-runs-and-eigenvalues.md) | Tuned networks and real states against exact references. They found Z10 to Z13. |
 | [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
@@ -845,6 +846,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z32](bugs/Z32-a-high-tolerance-mixed-eigenvectors.md) | A high tolerance mixed eigenvectors |
 | [Z33](bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md) | The loud run vouched for a repeated loss |
 | [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns round alike in a check (open) |
+| [Z40, Z41](bugs/Z40-faults-in-scaling-and-loading.md) | A job with one run missed faults in scaling and in loading |
 | [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
 | [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |
 | [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |
