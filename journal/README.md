@@ -200,6 +200,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A review of the proof for circuits](measurements/review-of-the-proof-for-circuits.md) | The theorem holds, but two faults lay at its edges. |
 | [A review of both proofs, as defaults](measurements/review-of-both-proofs-as-defaults.md) | No limit was too low in 15,000 trials. Two faults of a processor went unseen, and are fixed. |
 | [Faults against the new kinds of job](measurements/faults-against-the-new-kinds-of-job.md) | Changes of plan, wide runs, eigenvalues, parts, the upgrade from format 8 and repeated backups. They found Z20 and Z21. |
+| [Faults after the proofs and the cheaper saves](measurements/faults-after-proofs-and-slow-saves.md) | 84 faults, two rolls from a5aaf695 and a half-upgraded cluster: no wrong answer and no loss. |
 | [Trials of lifted sums, wide runs and eigenvalues](measurements/trials-of-lifted-sums-wide-runs-and-eigenvalues.md) | Tuned networks and real states against exact references. They found Z10 to Z13. |
 | [Timeouts on a starved host](measurements/timeouts-on-a-starved-host.md) | Three fault tests ran out of time at a load of hundreds, and are no slower than before. |
 | [The mirror for speed](decisions/mirror-for-speed.md) | A large norm without a symmetry keeps half of each tensor, where that is predicted to be faster. |
