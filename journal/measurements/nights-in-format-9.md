@@ -59,3 +59,19 @@ The plain and symmetric nights miss their aim of 2. All 480 of their answers wer
 | `night --symmetric --at-once` | 1,402, 1,398, 1,531 | 1,966, 2,248, 2,367 | 1.60 |
 
 The disguised `night` ran once at b12d494e, on a Xeon and not beside a5aaf695. All 40 answers were right. Seven jobs took three runs, and one took five.
+
+## With both proofs
+
+Default settings, on AVX2. All 240 answers were right, to 9e-14. The aim of 2.5 is met.
+
+| `night --physical --at-once` | a5aaf695 | 5c135a97 | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 494, 537, 541 | 1,721, 1,663, 1,656 | 3.10 |
+| processor seconds of the whole command | 9,370, 8,599, 8,633 | 2,771, 2,875, 2,888 | 0.33 |
+| the engine's TFlop | 50.6, 50.6, 50.2 | 36.9, 37.1, 37.1 | |
+| the engine's share of the zgemm limit | 0.18, 0.17, 0.18 | 0.42, 0.35, 0.37 | |
+| jobs with one run, and with two | 1, 39 | 15, 25 | |
+
+Eight circuits were certified, and six norms proved. `overlap-d2`, `quench-d5`, `quench-d4` and `quench-d3` ended last, each after two runs.
+Besides the proofs, this commit has [moved weights](../decisions/bond-weights.md), [mirrors on a busy cluster](../decisions/sector-kernels.md) and [faster dense kernels](../decisions/towards-the-roofline.md). Their entries give each gain by itself, on single jobs.
+It lacks the seals of [Z40 and Z41](../bugs/Z40-faults-in-scaling-and-loading.md), and later changes.
