@@ -24,7 +24,7 @@ With AVX2 all those rows have 0. Batches of other shapes, in 40 seeds each:
 
 ## Cause
 
-This is inferred from the kernels, and from the last two rows. It was not traced.
+It is confirmed in the kernels, and by the nudges below, which change nothing else. Given equal operands, two columns of the portable sector kernel had the same bits every time, and neighbours in the dense kernels up to 93 times in 100.
 
 The value is the difference of a matrix's two columns, whose large entries are equal. A check changes each by a last place or two, so they stay equal about one time in five.
 All columns of a block of lifted sums have the same scales. The two then round alike, but for the rare sum that its small term tips, and the rows have too few distinct values for that to be sure.
@@ -32,12 +32,45 @@ All columns of a block of lifted sums have the same scales. The two then round a
 
 A compensated sum had a draw of its own in each column. So in a5aaf695 the difference was zero only by chance, which is large for few rows.
 
-## Ways, none of them built
+## Nudges cure most of it
+
+**They are built, but not in the product,** since one row above still fails now and then. The commit is "Nudge each lifted sum's scale by a last place", on the branch `columns`.
+In a lifted sum's last multiplication, each vector of sums adds -1, 0 or 1 last places to its scales, at random. That is one addition for each sum, in all five lifted kernels.
+
+With nudges, the first table has 0 in every row, with AVX-512 and with AVX2. These are wrong and passed in 1,000 seeds:
+
+| rows that cancel, and columns | AVX-512: without, with nudges | with scales for each column too | AVX2: without, with nudges |
+|---|---|---|---|
+| 2^4, 2 | 324, 14 | 19 | 2, 0 |
+| 2^6, 2 | 290, 5 | 2 | 1, 0 |
+| 4^3, 2 | 276, 1 | 0 | 0, 0 |
+| 2^7, 2 | 221, 0 | | 0, 0 |
+| 10^3, 2 | 194, 0 | | 0, 0 |
+| 2^7, the first two of 16 | 194, 0 | | 168, 0 |
+| 2^7, the first and the last of 16 | 0, 0 | | 0, 0 |
+
+404 accuracy trials had the same totals with and without them: no miss of 87, and no false alarm of 229.
+
+Their cost is near the noise of a loaded machine. These are medians of 3 to 24 alternating pairs, for the processor time of a whole job with `verify=True`. Its checks take about 60% of that.
+
+| small job | with over without: AVX-512, AVX2 |
+|---|---|
+| `ground-d4` | 1.01, 1.00 |
+| `trotter-heisenberg` | 1.02, 1.01 |
+| `lattice-01`, in sectors | 1.04, 0.96 |
+| `deep-01`, in sectors | 1.00, 1.04 |
+
+## What the nudges leave
+
+This is inferred, and was not traced. Each column now has its own noise, but that is a whole number of last places in each row. Over a few dozen rows, its total is sometimes the same in both columns, and the later sums then round alike.
+So no change to the first step's rounding can cure it. Why AVX2 escapes is not known.
+
+## Other ways
 
 | way | its price |
 |---|---|
-| Each column of a block reads its shares from the next place | A load for each column and term, in four kernels. Columns in different blocks never passed. |
-| A random diagonal gauge on every bond of a check | No equal entries remain, and the kernels do not change. Open indices, the mirror and environments must undo it. |
-| A running estimate for each problem of a batch | It cures only the first two rows. |
+| Each column of a block reads its shares from the next place | Built on top of the nudges, and reverted: "Give each column of a lifted block its own scales". It cured no more. It takes a load for each column and term, and was not timed. |
+| A random diagonal gauge on every bond of a check | Not built. It should cure the remainder too: no equal entries remain, and the kernels do not change. Open indices, the mirror and environments must undo it. |
+| A running estimate for each problem of a batch | Not built. It cures only the first two rows. |
 
 Test: `test_such_a_loss_raises_in_one_problem_of_a_batch_too`, a strict expected failure.
