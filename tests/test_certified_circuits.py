@@ -89,7 +89,8 @@ def test_a_gang_certifies_a_circuit_in_one_run_by_default(monkeypatch):
 @pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
 def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
     problem = Recipe("deep", Grid(2, 10, 160), plain=True).make(seed=0)
-    slow = {"max_flops": 4e7, "core_flops": 4e7, "network_rate": 1e9, "disk_rate": 1e9}
+    # Eight nodes take two minutes. With under 65 s left, growing would not repay its pause.
+    slow = {"max_flops": 1.6e7, "core_flops": 1.6e7, "network_rate": 1e9, "disk_rate": 1e9}
     with harrow.LocalCluster(18, "128MiB", cores=18, checkpoint_seconds=1, **slow) as cluster:
         client = cluster.client()
         voters = {node.id for node in client.nodes() if node.voter}
@@ -104,7 +105,7 @@ def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
             restart(node)
         support.eventually(lambda: job.status().plan.gang_size > 8)
         kill(coordinator_of(cluster, job))
-        assert_certified(problem, job.result(support.PATIENCE_SECONDS))
+        assert_certified(problem, job.result(2 * support.PATIENCE_SECONDS))
         assert "will begin anew" not in logs_of(cluster)
         assert most_resumed_from(logs_of(cluster), job) > 0
 
