@@ -127,7 +127,6 @@ def test_a_loud_run_does_not_vouch_for_a_check_that_repeated_the_answer() -> Non
             contract(twice_cancelled(seed))
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: see Z34")
 def test_such_a_loss_raises_in_one_problem_of_a_batch_too() -> None:
     """In this shape, the first two columns share a block both with AVX2 and with AVX-512."""
     legs, signs, loss = "abcdefg", np.ones(()), 2.0**-52

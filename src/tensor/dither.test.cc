@@ -173,6 +173,27 @@ TEST(Dither, EqualSumsShowTheirSmallTermsInEveryCheck) {
   });
 }
 
+// Of the pairs of neighbours, and of those a vector apart, about a third are equal by chance.
+TEST(Dither, LiftedSumsOfEqualOperandsDoNotRoundAlike) {
+  constexpr Kernel kLarge[] = {{64, 8}, {64, 64}, {32, 600}, {48, 100, true}};
+  for_every_kernel([&](const Kernel& kernel, ElementType type) {
+    if (kernel.rows != 1 || !simd(type).multiply_lifted) return;
+    const Entry left = [](auto, auto term) { return term == 0 ? 1.3 : 0x1p-60; };
+    for (const Kernel& large : kLarge) {
+      for (const std::size_t apart : {1u, 4u, 8u, large.columns, 8 * large.columns}) {
+        double equal = 0, pairs = 0;
+        for (int seed = 0; seed < 20; ++seed) {
+          const DitherScope check(Dither{Role::kDoubleCheck}.at(seed));
+          const auto sums = product(large, type, 2, left, [](auto, auto) { return 1; });
+          for (std::size_t i = apart; i < sums.size(); ++i, ++pairs)
+            equal += sums[i] == sums[i - apart];
+        }
+        EXPECT_LT(equal / pairs, 0.6) << large.rows << " x " << large.columns << ", " << apart;
+      }
+    }
+  });
+}
+
 // Plain sums are 7.9 last places too low.
 TEST(Dither, ACheckFindsOneLopsidedRowOrColumnAmongMany) {
   constexpr std::uint32_t kTerms = 64, kRows = 1024, kChecks = 8;

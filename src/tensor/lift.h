@@ -18,6 +18,10 @@
 // Nearly equal sums with one scale would round alike, and all show their small terms or all hide
 // them. So only a few dozen sums are sure to have the same scale.
 //
+// Those of a block may even have equal operands, as when a check changes two equal columns alike.
+// Their noise would then cancel in a difference. So in the last multiplication, each vector of sums
+// has its scales *nudged* by a last place at random (Z34 in journal/bugs).
+//
 // If complex numbers have random phases (Dither::turned), neither real product of a term is tiny
 // beside the other, and both may go into one t.
 #pragma once
@@ -41,10 +45,14 @@ class Lift {
   static constexpr std::uint32_t kMultiplier = 0x2c9277b5;
   static constexpr int kOffsetShift = 32 - kOffsetsLog2;
   static constexpr std::size_t kScales = (1 << kOffsetsLog2) + kRowBytes / sizeof(double) - 1;
+  // A block has no more vectors of sums than there are registers. Each reads from the next place.
+  static constexpr std::size_t kMostVectors = 32, kNudges = kScales + kMostVectors - 1;
 
   // A vector's shares are at `shares + the number of later terms`.
   struct Block {
     const double* scales() const { return shares - kScales; }
+    // What is added to those, for one vector of sums.
+    const double* nudges(std::size_t vector) const { return scales() - kNudges + vector; }
 
     const double* shares;
   };
@@ -60,6 +68,8 @@ class Lift {
     if (end <= prepared_) return;
     // Two at a time, since a short step takes hardly longer than this. The scales are exact.
     if (prepared_ == 0) {
+      const std::size_t window = (state_ >> 1) % kWindows;
+      std::memcpy(table_.data(), &kAllNudges[window], kNudges * sizeof(double));
       Pair scales{base_, base_ + 1};
 #pragma GCC unroll 20
       for (std::size_t i = 0; i < kScales; i += 2, scales += 2) set_pair(i, scales);
@@ -76,7 +86,7 @@ class Lift {
 
   // For generated kernels, which draw by themselves.
   const double* shares() const {
-    return table_.data() + kScales;
+    return table_.data() + kNudges + kScales;
   }
   std::uint32_t state() const {
     return state_;
@@ -84,15 +94,28 @@ class Lift {
 
  private:
   static constexpr std::size_t kMostTerms = 2 * kMostTileExtent;
+  static constexpr double kLastPlace = kLeastLift * 0x1p-52;  // Of a scale.
+
+  // Half are zero. The second half of the cycle is minus the first, so they have no bias.
+  static constexpr std::size_t kWindows = 256;
+  static constexpr auto kAllNudges = [] {
+    std::array<double, kWindows + kNudges> nudges{};
+    std::uint32_t state = 1;
+    for (std::size_t i = 0; i < nudges.size(); ++i) {
+      state *= kMultiplier;
+      const int places = static_cast<int>(state >> 31) - static_cast<int>(state >> 30 & 1);
+      nudges[i] = i < kWindows / 2 ? places * kLastPlace : -nudges[i - kWindows / 2];
+    }
+    return nudges;
+  }();
 
   using Pair [[gnu::vector_size(2 * sizeof(double))]] = double;
   void set_pair(std::size_t first, Pair pair) {
-    std::memcpy(&table_[first], &pair, sizeof pair);
+    std::memcpy(&table_[kNudges + first], &pair, sizeof pair);
   }
 
   // Nothing is rounded here, so it has the same bits on every processor.
   static double drawn(const Dither& dither) {
-    constexpr double kLastPlace = kLeastLift * 0x1p-52;
     constexpr auto kChoices =
         static_cast<std::uint64_t>((kLeastLift - kScales - kMostTerms) / kLastPlace);
     return kLeastLift + static_cast<double>(dither.at(kMostTerms).seed % kChoices) * kLastPlace;
@@ -101,7 +124,7 @@ class Lift {
   const double base_;
   std::uint32_t state_;
   int prepared_ = 0;
-  std::array<double, 2 * kScales + kMostTerms> table_;  // The scales, and then the shares.
+  std::array<double, kNudges + 2 * kScales + kMostTerms> table_;  // Nudges, scales and shares.
 };
 
 }  // namespace harrow

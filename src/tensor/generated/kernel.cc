@@ -304,10 +304,14 @@ class KernelAssembler : VectorAssembler {
     });
     advance(unrolled - terms);
     const int moved = (terms - unrolled) * links;
-    load(spare(0), shares_ + (moved - static_cast<int>(Lift::kScales)) * kNumberBytes);
+    const int scales = moved - static_cast<int>(Lift::kScales);
+    int nudges = scales - static_cast<int>(Lift::kNudges);
+    load(spare(0), shares_ + scales * kNumberBytes);
     for (int c = 0; c < width_; ++c) {
-      for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v)
-        times(sum(c, v), sum(c, v), spare(0));
+      for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v) {
+        plus(spare(1), spare(0), ptr[shares_ + nudges++ * kNumberBytes]);
+        times(sum(c, v), sum(c, v), spare(1));
+      }
     }
   }
 

@@ -189,8 +189,11 @@ class ProductAssembler : generated::VectorAssembler {
       }
     }
     load(share(), shares_ - Lift::kScales * sizeof(double));
+    Place nudges = shares_ - (Lift::kScales + Lift::kNudges) * sizeof(double);
     for_each_sum([&](Vector sum, const Place& place) {
-      vmulpd(sum, sum, share());
+      vaddpd(factor(), share(), ptr[nudges]);
+      nudges = nudges + sizeof(double);
+      vmulpd(sum, sum, factor());
       store(place, sum);
     });
   }

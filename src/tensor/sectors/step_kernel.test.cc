@@ -204,6 +204,26 @@ TEST(StepKernel, EqualSumsShowTheirSmallTermsInEveryCheck) {
   });
 }
 
+TEST(StepKernel, LiftedSumsOfEqualColumnsDoNotRoundAlike) {
+  with_all_kernels<Complex>([](const StepKernels& kernels) {
+    if (!lifts({.role = Role::kDoubleCheck}, ElementType::kComplex128)) return;
+    Example<Complex> example(64, 2, 2);
+    std::ranges::fill(example.matrix, 1);
+    for (std::size_t i = 0; i < example.sources.size(); ++i)
+      std::fill_n(example.lanes(example.sources[i]), example.kLanes, i % 2 ? 0x1p-60 : 1.3);
+    for (const auto kernel : {kernels.multiply_lifted, kernels.multiply_turned}) {
+      double equal = 0, pairs = 0;
+      for (std::uint64_t seed = 0; seed < 20; ++seed) {
+        Lift lift({.seed = seed}, 4);
+        const auto sums = example.multiply(kernel, &lift);
+        for (std::size_t i = example.kLanes; i < sums.size(); i += 2 * example.kLanes, ++pairs)
+          equal += sums[i] == sums[i - example.kLanes];
+      }
+      EXPECT_LT(equal / pairs, 0.6);
+    }
+  });
+}
+
 TEST(StepKernel, TheAnswerAddsALongSumInStretches) {
   with_every_instruction_set([] {
     Example<double> example(1, 32, 1);

@@ -117,9 +117,11 @@ class SumBlock {
         add_terms(0, 0);
       }
     }
-    for_each(sums, output, columns,
-             [scale = load_doubles(lift.scales())](V& sum, std::byte* place)
-                 HARROW_INLINE_LAMBDA { store(sum * scale, place); });
+    const V scale = load_doubles(lift.scales());
+    std::size_t vector = 0;
+    for_each(sums, output, columns, [&](V& sum, std::byte* place) HARROW_INLINE_LAMBDA {
+      store(sum * (scale + load_doubles(lift.nudges(vector++))), place);
+    });
   }
 
  private:

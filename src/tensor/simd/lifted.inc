@@ -59,7 +59,8 @@ HWY_NOINLINE void lift_block(const LiftedColumns& columns, const std::byte* cons
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kAll; ++i) {
     const std::size_t c = i / kVectors, v = i % kVectors;
-    store(sums[c][v] * scale, outputs[v] + columns.offsets[c]);
+    const V nudged = scale + load_doubles(columns.lift.nudges(i));
+    store(sums[c][v] * nudged, outputs[v] + columns.offsets[c]);
   }
 }
 

@@ -136,7 +136,8 @@ HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std:
   const Vector scale = hn::LoadU(kTag, lift.scales());
 #pragma GCC unroll 24
   for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
-    result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors] * scale;
+    const Vector nudged = scale + hn::LoadU(kTag, lift.nudges(i));
+    result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors] * nudged;
   }
 }
 
