@@ -19,8 +19,8 @@
 // them. So only a few dozen sums are sure to have the same scale.
 //
 // Those of a block may even have equal operands, as when a check changes two equal columns alike.
-// Their noise would then cancel in a difference. So each column has its own scales, and in the last
-// multiplication each vector's are *nudged* by a last place at random (Z34 in journal/bugs).
+// Their noise would then cancel in a difference. So in the last multiplication, each vector of sums
+// has its scales *nudged* by a last place at random (Z34 in journal/bugs).
 //
 // If complex numbers have random phases (Dither::turned), neither real product of a term is tiny
 // beside the other, and both may go into one t.
@@ -35,7 +35,7 @@
 namespace harrow {
 
 // The random numbers of some lifted sums, of any lengths: a table of the shares 1 / (base + i).
-// Each block of sums draws an offset into it, and each lane and column reads from the next place.
+// Each block of sums draws an offset into it, and each of its lanes reads from the next place.
 class Lift {
  public:
   // So many scales serve about 50,000 equal sums. Among more sums they could all
@@ -44,17 +44,15 @@ class Lift {
   // A draw multiplies the state by this, and takes the top bits.
   static constexpr std::uint32_t kMultiplier = 0x2c9277b5;
   static constexpr int kOffsetShift = 32 - kOffsetsLog2;
-  // A block has no more vectors of sums than there are registers.
-  static constexpr std::size_t kMostVectors = 32;
-  static constexpr std::size_t kScales =
-      (1 << kOffsetsLog2) + kRowBytes / sizeof(double) + kMostVectors - 1;
-  static constexpr std::size_t kNudges = kScales;
+  static constexpr std::size_t kScales = (1 << kOffsetsLog2) + kRowBytes / sizeof(double) - 1;
+  // A block has no more vectors of sums than there are registers. Each reads from the next place.
+  static constexpr std::size_t kMostVectors = 32, kNudges = kScales + kMostVectors - 1;
 
-  // A vector's shares are at `shares + its column + the number of later terms`.
+  // A vector's shares are at `shares + the number of later terms`.
   struct Block {
-    const double* scales(std::size_t column) const { return shares - kScales + column; }
+    const double* scales() const { return shares - kScales; }
     // What is added to those, for one vector of sums.
-    const double* nudges(std::size_t vector) const { return scales(0) - kNudges + vector; }
+    const double* nudges(std::size_t vector) const { return scales() - kNudges + vector; }
 
     const double* shares;
   };
@@ -73,7 +71,7 @@ class Lift {
       const std::size_t window = (state_ >> 1) % kWindows;
       std::memcpy(table_.data(), &kAllNudges[window], kNudges * sizeof(double));
       Pair scales{base_, base_ + 1};
-#pragma GCC unroll 36
+#pragma GCC unroll 20
       for (std::size_t i = 0; i < kScales; i += 2, scales += 2) set_pair(i, scales);
     }
     int i = prepared_;

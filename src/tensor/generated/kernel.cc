@@ -306,10 +306,9 @@ class KernelAssembler : VectorAssembler {
     const int moved = (terms - unrolled) * links;
     const int scales = moved - static_cast<int>(Lift::kScales);
     int nudges = scales - static_cast<int>(Lift::kNudges);
+    load(spare(0), shares_ + scales * kNumberBytes);
     for (int c = 0; c < width_; ++c) {
-      if (!started_[c] || is_alone_[c]) continue;
-      load(spare(0), shares_ + (scales + c) * kNumberBytes);
-      for (int v = 0; v < vectors(); ++v) {
+      for (int v = 0; started_[c] && !is_alone_[c] && v < vectors(); ++v) {
         plus(spare(1), spare(0), ptr[shares_ + nudges++ * kNumberBytes]);
         times(sum(c, v), sum(c, v), spare(1));
       }
@@ -333,13 +332,15 @@ class KernelAssembler : VectorAssembler {
     const auto repeated = [&](int i) { return spare(2 + i); };
     const auto numbers = [&](int i, int v) { return spare(2 + count + i * vectors() + v); };
     bool loaded[2] = {};
+    int later_of_share = -1;
     for (int c = 0; c < width_; ++c) {
       int first = 0, end = count;
       if (is_zero(products.front(), c, k)) ++first;
       if (is_zero(products.back(), c, k)) --end;
       if (first >= end) continue;
       const int later = --links_left_[c];
-      if (!is_alone_[c]) load(share, shares_ + (later + c) * kNumberBytes);
+      if (!is_alone_[c] && std::exchange(later_of_share, later) != later)
+        load(share, shares_ + later * kNumberBytes);
       for (int i = first; i < end; ++i) {
         for (int v = 0; !loaded[i] && v < vectors(); ++v)
           load_value(numbers(i, v), products[i].rows, v, k);

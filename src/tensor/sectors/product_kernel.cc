@@ -188,11 +188,11 @@ class ProductAssembler : generated::VectorAssembler {
         for_terms(0, spec_.terms, [&](int k) { take_lifted(k, kReal); });
       }
     }
+    load(share(), shares_ - Lift::kScales * sizeof(double));
+    Place nudges = shares_ - (Lift::kScales + Lift::kNudges) * sizeof(double);
     for_each_sum([&](Vector sum, const Place& place) {
-      const int number = sum.getIdx() - first_sum();
-      const Place scales = shares_ - Lift::kScales * sizeof(double);
-      load(factor(), scales + number / vectors() * sizeof(double));
-      vaddpd(factor(), factor(), ptr[scales - (Lift::kNudges - number) * sizeof(double)]);
+      vaddpd(factor(), share(), ptr[nudges]);
+      nudges = nudges + sizeof(double);
       vmulpd(sum, sum, factor());
       store(place, sum);
     });
@@ -241,9 +241,9 @@ class ProductAssembler : generated::VectorAssembler {
   // factors will change lanes, and so their shares do too.
   void take_lifted(int k, int part) {
     read_values(k);
+    load(share(), shares_ + ((part + 1) * spec_.terms - 1 - k) * sizeof(double));
+    if (part == kImaginary) vpermilpd(share(), share(), kSwapParts);
     for (int column = 0; column < width_; ++column) {
-      load(share(), shares_ + ((part + 1) * spec_.terms - 1 - k + column) * sizeof(double));
-      if (part == kImaginary) vpermilpd(share(), share(), kSwapParts);
       if (k == 0 && part == spec_.parts - 1) {
         broadcast(factor(), place_of_factor(column, k, part));
         vmulpd(factor(), factor(), share());
@@ -262,8 +262,8 @@ class ProductAssembler : generated::VectorAssembler {
   void take_turned(int k) {
     read_values(k);
     for (int v = 0; v < vectors(); ++v) vpermilpd(swapped(v), value(v), kSwapParts);
+    load(share(), shares_ + (spec_.terms - 1 - k) * sizeof(double));
     for (int column = 0; column < width_; ++column) {
-      load(share(), shares_ + (spec_.terms - 1 - k + column) * sizeof(double));
       broadcast(real_factor(), place_of_factor(column, k, kReal));
       if (k == 0) broadcast(factor(), place_of_factor(column, k, kImaginary));
       for (int v = 0; v < vectors(); ++v) {

@@ -59,16 +59,16 @@ class SumBlock {
       Totals sums;
       const auto add_later_terms = [&](std::size_t part) HARROW_INLINE_LAMBDA {
         for_terms(first + 1, end, [&](std::size_t k) HARROW_INLINE_LAMBDA {
-          take(k, part, sums, [](V sum, V value, V factor, auto) HARROW_INLINE_LAMBDA {
+          take(k, part, sums, [](V sum, V value, V factor) HARROW_INLINE_LAMBDA {
             return multiply_add(value, factor, sum);
           });
         });
       };
       take(first, kParts - 1, sums,
-           [](V, V value, V factor, auto) HARROW_INLINE_LAMBDA { return value * factor; });
+           [](V, V value, V factor) HARROW_INLINE_LAMBDA { return value * factor; });
       add_later_terms(kParts - 1);
       if constexpr (kParts == 2) {
-        take(first, 0, sums, [](V sum, V value, V factor, auto) HARROW_INLINE_LAMBDA {
+        take(first, 0, sums, [](V sum, V value, V factor) HARROW_INLINE_LAMBDA {
           return multiply_alternate(value, factor, swap_parts(sum));
         });
         add_later_terms(0);
@@ -87,29 +87,28 @@ class SumBlock {
     Totals sums;
     if constexpr (kSums == Sums::kTurned) {
       const double* share = lift.shares + terms_ - 1;
-      take_turned<true>(0, share, sums);
+      take_turned<true>(0, load_doubles(share), sums);
       for_terms(1, terms_, [&](std::size_t k) HARROW_INLINE_LAMBDA {
-        take_turned<false>(k, --share, sums);
+        take_turned<false>(k, load_doubles(--share), sums);
       });
     } else {
       const double* share = lift.shares + kParts * terms_;
       // The sums of the imaginary factors change lanes below.
-      const auto share_of = [&](std::size_t column, std::size_t part) HARROW_INLINE_LAMBDA {
-        const V own = load_doubles(share + column);
+      const auto next_share = [&](std::size_t part) HARROW_INLINE_LAMBDA {
+        const V own = load_doubles(--share);
         return part == 0 ? own : swap_parts(own);
       };
       const auto add_terms = [&](std::size_t first, std::size_t part) HARROW_INLINE_LAMBDA {
         for_terms(first, terms_, [&](std::size_t k) HARROW_INLINE_LAMBDA {
-          --share;
-          take(k, part, sums, [&](V sum, V value, V factor, std::size_t c) HARROW_INLINE_LAMBDA {
-            return multiply_add(multiply_add(value, factor, sum), share_of(c, part), sum);
-          });
+          take(k, part, sums,
+               [own = next_share(part)](V sum, V value, V factor) HARROW_INLINE_LAMBDA {
+                 return multiply_add(multiply_add(value, factor, sum), own, sum);
+               });
         });
       };
-      --share;
-      take(0, kParts - 1, sums, [&](V, V value, V factor, std::size_t c) HARROW_INLINE_LAMBDA {
-        return value * (factor * share_of(c, kParts - 1));
-      });
+      take(0, kParts - 1, sums,
+           [own = next_share(kParts - 1)](V, V value, V factor)
+               HARROW_INLINE_LAMBDA { return value * (factor * own); });
       add_terms(1, kParts - 1);
       if constexpr (kParts == 2) {
         for_each(sums, output, columns, [](V& sum, std::byte*) HARROW_INLINE_LAMBDA {
@@ -118,9 +117,9 @@ class SumBlock {
         add_terms(0, 0);
       }
     }
+    const V scale = load_doubles(lift.scales());
     std::size_t vector = 0;
     for_each(sums, output, columns, [&](V& sum, std::byte* place) HARROW_INLINE_LAMBDA {
-      const V scale = load_doubles(lift.scales(vector % kColumns));
       store(sum * (scale + load_doubles(lift.nudges(vector++))), place);
     });
   }
@@ -154,7 +153,7 @@ class SumBlock {
     return broadcast(factors_[(column * terms_ + k) * kParts + part]);
   }
 
-  // Each sum becomes next(sum, value, factor, column), for one part of one term's factors.
+  // Each sum becomes next(sum, value, factor), for one part of one term's factors.
   HWY_INLINE void take(std::size_t k, std::size_t part, Totals& sums, const auto& next) const {
     V values[kVectors];
 #pragma GCC unroll 16
@@ -163,20 +162,19 @@ class SumBlock {
     for (std::size_t c = 0; c < kColumns; ++c) {
       const V own = factor(c, k, part);
 #pragma GCC unroll 16
-      for (std::size_t v = 0; v < kVectors; ++v) sums[c][v] = next(sums[c][v], values[v], own, c);
+      for (std::size_t v = 0; v < kVectors; ++v) sums[c][v] = next(sums[c][v], values[v], own);
     }
   }
 
   // Both real products of a complex term go into one t. Its real part changes its sign twice.
   template <bool kIsFirst>
-  HWY_INLINE void take_turned(std::size_t k, const double* shares, Totals& sums) const {
+  HWY_INLINE void take_turned(std::size_t k, V share, Totals& sums) const {
     V values[kVectors], swapped[kVectors];
 #pragma GCC unroll 16
     for (std::size_t v = 0; v < kVectors; ++v) swapped[v] = swap_parts(values[v] = value(k, v));
 #pragma GCC unroll 8
     for (std::size_t c = 0; c < kColumns; ++c) {
       const V real = factor(c, k, 0), imaginary = factor(c, k, 1);
-      const V share = load_doubles(shares + c);
 #pragma GCC unroll 16
       for (std::size_t v = 0; v < kVectors; ++v) {
         V& sum = sums[c][v];

@@ -28,16 +28,14 @@ HWY_NOINLINE void lift_block(const LiftedColumns& columns, const std::byte* cons
   for (std::size_t place = 0; place < kNumbersIn<V>; ++place) signs[place] = place % 2 ? 1 : -1;
 
   const auto add_term = [&](std::size_t k, auto is_first) HARROW_INLINE_LAMBDA {
-    const double *const owns = --share, *const seconds = kLinks == Links::kTwo ? --share : owns;
-    V values[kVectors], times_i[kVectors], real = {}, imaginary = {}, own = {}, second = {};
+    const V own = load_doubles(--share), second = kLinks == Links::kTwo ? load_doubles(--share) : own;
+    V values[kVectors], times_i[kVectors], real = {}, imaginary = {};
 #pragma GCC unroll 16
     for (std::size_t i = 0; i < kAll; ++i) {
       const std::size_t c = i / kVectors, v = i % kVectors, element = c * inner + k;
       if (c == 0) values[v] = in_register(load<V>(inputs[v] + k * sizeof(Row)));
       if (c == 0 && kParts == 2) times_i[v] = swap_parts(values[v]) * signs;
       if (v == 0) {
-        own = load_doubles(owns + c);
-        second = load_doubles(seconds + c);
         const bool is_rewritten = kParts == 2 && columns.shared;
         real = broadcast(columns.factors[kParts * element]);
         if (kParts == 2)
@@ -57,10 +55,11 @@ HWY_NOINLINE void lift_block(const LiftedColumns& columns, const std::byte* cons
   add_term(0, std::true_type());
   for (std::size_t k = 1; k < inner; ++k) add_term(k, std::false_type());
 
+  const V scale = load_doubles(columns.lift.scales());
 #pragma GCC unroll 16
   for (std::size_t i = 0; i < kAll; ++i) {
     const std::size_t c = i / kVectors, v = i % kVectors;
-    const V nudged = load_doubles(columns.lift.scales(c)) + load_doubles(columns.lift.nudges(i));
+    const V nudged = scale + load_doubles(columns.lift.nudges(i));
     store(sums[c][v] * nudged, outputs[v] + columns.offsets[c]);
   }
 }

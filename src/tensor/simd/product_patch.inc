@@ -124,18 +124,18 @@ HWY_NOINLINE void multiply_lifted(const StripPart& left, const Real* right, std:
       own_sum.request_line();
       next_strip.request_line();
     }
+    const Vector share = hn::LoadU(kTag, lift.shares + (depth - 1 - k));
 #pragma GCC unroll 24
     for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
       const std::size_t row = i / kVectors, v = i % kVectors;
       const Vector value = hn::Load(kTag, right + (k * kVectors + v) * kWidth);
-      const Vector share = hn::LoadU(kTag, lift.shares + (depth - 1 - k) + row);
       Vector& sum = sums[row][v];
       sum = hn::MulAdd(hn::MulAdd(value, hn::Set(kTag, left[row][k]), sum), share, sum);
     }
   }
+  const Vector scale = hn::LoadU(kTag, lift.scales());
 #pragma GCC unroll 24
   for (std::size_t i = 0; i < kPatchRows * kVectors; ++i) {
-    const Vector scale = hn::LoadU(kTag, lift.scales(i / kVectors));
     const Vector nudged = scale + hn::LoadU(kTag, lift.nudges(i));
     result[i / kVectors][i % kVectors] = sums[i / kVectors][i % kVectors] * nudged;
   }
