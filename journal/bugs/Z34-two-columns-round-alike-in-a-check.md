@@ -1,6 +1,6 @@
 # Z34. Two columns round alike in a check
 
-**Open.** It is contrived, and a5aaf695 has it too. [Lifted sums](../decisions/lifted-sums.md) made it likelier for large tensors with AVX-512, and rarer with AVX2.
+**Mostly fixed,** by [nudges](#nudges-cure-most-of-it). The first two tables are from before them, and [a remainder](#what-the-nudges-leave) is open. It is contrived, and a5aaf695 has it too. [Lifted sums](../decisions/lifted-sums.md) made it likelier for large tensors with AVX-512, and rarer with AVX2.
 
 [Z33's network](Z33-the-loud-run-vouched-for-a-repeated-loss.md) is off by 8.9e-10. Only the running estimate keeps it from passing, and that estimate can be blind to the cancellation.
 
@@ -34,7 +34,6 @@ A compensated sum had a draw of its own in each column. So in a5aaf695 the diffe
 
 ## Nudges cure most of it
 
-**They are built, but not in the product,** since one row above still fails now and then. The commit is "Nudge each lifted sum's scale by a last place", on the branch `columns`.
 In a lifted sum's last multiplication, each vector of sums adds -1, 0 or 1 last places to its scales, at random. That is one addition for each sum, in all five lifted kernels.
 
 With nudges, the first table has 0 in every row, with AVX-512 and with AVX2. These are wrong and passed in 1,000 seeds:
@@ -73,4 +72,4 @@ So no change to the first step's rounding can cure it. Why AVX2 escapes is not k
 | A random diagonal gauge on every bond of a check | Not built. It should cure the remainder too: no equal entries remain, and the kernels do not change. Open indices, the mirror and environments must undo it. |
 | A running estimate for each problem of a batch | Not built. It cures only the first two rows. |
 
-Test: `test_such_a_loss_raises_in_one_problem_of_a_batch_too`, a strict expected failure.
+Tests: `test_such_a_loss_raises_in_one_problem_of_a_batch_too`, `Dither.LiftedSumsOfEqualOperandsDoNotRoundAlike` and its like for `StepKernel`. The remainder has none, since it depends on the processor.
