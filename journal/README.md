@@ -846,7 +846,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z31](bugs/Z31-an-atol-brought-alarms-to-a-sound-matrix.md) | An `atol` brought alarms to a sound matrix |
 | [Z32](bugs/Z32-a-high-tolerance-mixed-eigenvectors.md) | A high tolerance mixed eigenvectors |
 | [Z33](bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md) | The loud run vouched for a repeated loss |
-| [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns round alike in a check (open) |
+| [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns round alike in a check (mostly fixed) |
 | [Z40, Z41](bugs/Z40-faults-in-scaling-and-loading.md) | A job with one run missed faults in scaling and in loading |
 | [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
 | [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |

@@ -181,7 +181,7 @@ class CertifiedTest : public ExecutorTest {
     if (going_on.keep(checkpoint.at) != GoingOn::Fate::kKept) return std::nullopt;
     ClusterProfile profile{.nodes = nodes, .memory = 256 * MiB};
     profile.rates.run_flops_per_core = profile.rates.flops_per_core = 1e8;
-    const Plan fresh = decode_plan(encode_plan(going_on.plan_for(profile)));
+    Plan fresh = decode_plan(encode_plan(going_on.plan_for(profile)));
     Bequest passed = going_on.pass_on({checkpoint.at, checkpoint.from}, fresh);
     checkpoint.at = passed.position;
     checkpoint.from = std::move(passed.inheritance);
