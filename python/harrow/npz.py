@@ -18,7 +18,8 @@ _ZIP_VERSION, _FIRST_OF_1980 = 20, 33
 def write_npz(file: IO[bytes], entries: Mapping[str, Any]) -> None:
     """As `numpy.savez`, for arrays of numbers with ASCII names, at the start of a file."""
     arrays = {name: np.asarray(values) for name, values in entries.items()}
-    if len(arrays) > _MOST_ENTRIES or sum(one.nbytes for one in arrays.values()) > _MOST_BYTES:
+    size = sum(one.nbytes for one in arrays.values())
+    if len(arrays) > _MOST_ENTRIES or size > _MOST_BYTES or not hasattr(file, "write"):  # A path.
         np.savez(file, **entries)
         return
     directory, offset = bytearray(), 0
@@ -31,7 +32,9 @@ def write_npz(file: IO[bytes], entries: Mapping[str, Any]) -> None:
         )
         directory += struct.pack("<4sH26s3H2I", b"PK\1\2", _ZIP_VERSION, facts, 0, 0, 0, 0, offset)
         directory += path
-        offset += file.write(b"".join((b"PK\3\4", facts, path, content)))
+        entry = b"".join((b"PK\3\4", facts, path, content))
+        file.write(entry)
+        offset += len(entry)
     counts = len(arrays), len(arrays)
     file.write(directory)
     file.write(struct.pack("<4s4H2IH", b"PK\5\6", 0, 0, *counts, len(directory), offset, 0))
