@@ -184,3 +184,62 @@ The benchmark itself gave up, since eleven jobs had ended before the loss, so th
 | Regrouping | Reading checkpoints takes 2 to 6%. Under four times the load, one job had 13 sizes of gang. |
 
 Much of this is the fault of these machines. Real hosts meet in well under a millisecond, and production's jobs last for hours. Neither was measured.
+
+## On one host
+
+The physical night at the commit "Write a network to a path again", with 512 nodes of 64 MiB on 32 virtual cores of a Xeon with AVX-512, and three kills. It is one run, and all 40 answers were right.
+
+    bench/run night --physical --at-once --time-table FILE
+
+Here a "machine" is a node. Gangs are fitted to the host's cores, so most nodes have no job, and the 9% of 509 that compute are more than the cores can serve.
+
+|  | seconds |
+|---|---|
+| **from the first submission to the last answer** | 81.4 |
+| 36.2 TFlop at 1.16 TFlop/s | 31.4 |
+| 514 GB within one host | 0 |
+| `overlap-d2` alone, on the 64 nodes it can use | 4.5 |
+| **the limit, which is the largest; the run took 2.6 times that** | 31.4 |
+
+| phase | of | half had finished, s | 90% | the last |
+|---|---|---|---|---|
+| upload and unpacking | 40 machines | 2.8 | 5.0 | 5.2 |
+| planning | 40 machines | 5.2 | 9.7 | 13.7 |
+| storing and accepting | 40 jobs | 5.6 | 9.9 | 14.1 |
+| queued | 40 jobs | 12.5 | 26.9 | 33.5 |
+| first run | 169 machines | 42.5 | 65.3 | 66.2 |
+| checks | 135 machines | 75.7 | 81.2 | 81.2 |
+| answer | 40 jobs | 22.0 | 71.5 | 81.4 |
+| **all work** | 201 machines | 71.3 | 81.2 | 81.3 |
+
+| request | count | typical | slowest 1% |
+|---|---|---|---|
+| a submission, until it is accepted, s | 40 | 5.3 | 14.0 |
+| a job, until its answer, s | 40 | 21.7 | 81.2 |
+| a status, ms | 1256 | 11.0 | 85.1 |
+
+| up to the 90%, at 81.2 s | of 509 machines' time |
+|---|---|
+| waiting: no job | 80.8% |
+| computing | 9.0% |
+| sending: its messages have not all left | 6.1% |
+| waiting: for the gang's votes | 2.9% |
+| waiting: for peers' data | 0.4% |
+| planning | 0.3% |
+| waiting: for the plan and leaves | 0.2% |
+| recovery: reading a checkpoint | 0.1% |
+| waiting: a gang starts | 0.1% |
+| on disk: standing still for a checkpoint | 0.1% |
+| waiting: in a gang, for its next task | 0.0% |
+| on disk: storing and adding sums | 0.0% |
+
+| last jobs | accepted, s | first step | answered | TFlop, GB | gangs | computing | slowest member over the median | faults |
+|---|---|---|---|---|---|---|---|---|
+| `overlap-d2` | 3.0 | 24.0 | 81.4 | 5.2, 92 | 8, 14, 21, 28 | 41% | 1.1 | 0 |
+| `quench-d5` | 11.0 | 20.7 | 80.9 | 4.3, 32 | 3, 5, 7, 9, 6, 11, 20, 25, 32 | 41% | 1.1 | 0 |
+| `quench-d3` | 10.8 | 33.6 | 76.0 | 4.3, 38 | 12, 16, 22 | 57% | 1.1 | 0 |
+| `quench-d4` | 6.2 | 27.0 | 73.7 | 3.1, 28 | 11, 14 | 48% | 1.2 | 1 |
+| `ising-critical` | 7.8 | 33.3 | 71.5 | 0.6, 33 | 5 | 56% | 1.0 | 0 |
+
+The last jobs are those with the most work that still take two runs. They wait for cores behind shorter jobs, and none has a slow member.
+So on one host the cores are busy, and what stands in the way of twice the limit is the work on them: second runs, their lifted sums, and the copies around the kernels ([the rooflines](../decisions/towards-the-roofline.md)).
