@@ -27,6 +27,20 @@ def is_an_upload(blob: Path) -> bool:
         return False
 
 
+def holds_an_upload(folders: Folders, job: str) -> bool:
+    blobs = (data / "store" / "blobs" / job for data in folders.values())
+    return any(is_an_upload(folder / name) for folder in blobs for name in names_in(folder))
+
+
+def formats_of(folders: Folders) -> dict[str, int]:
+    """Each node's active format is at least this: docs/formats/versions.md."""
+    formats = {}
+    for node, data in folders.items():
+        with contextlib.suppress(OSError, IndexError):
+            formats[node] = (data / "format").read_bytes()[0]
+    return formats
+
+
 def holders_by_blob(folders: Folders, job: str) -> dict[str, list[str]]:
     """For each blob of the job, the nodes that have an undamaged copy."""
     holders = defaultdict(list)

@@ -634,6 +634,33 @@ def test_any_one_of_the_65536_slices_would_show():
     assert slices.min() / slices.sum() > 1e-6
 
 
+TWO_FILES = {"network": NODES[:3], "plan": NODES[:3]}
+
+
+@pytest.mark.parametrize(
+    ("formats_before", "holders", "is_breach"),
+    [
+        ([(8, 8)], TWO_FILES, False),
+        ([(8, 8), (9, 8)], TWO_FILES, False),
+        ([(8, 8)], TWO_FILES | {"plan": NODES[:2]}, True),
+        ([(8, 8), (9, 8)], TWO_FILES | {"upload": NODES[:2]}, True),
+        ([(8, 8), (9, 9)], TWO_FILES, True),
+        ([(8, 8), (9, 8), (8, 9)], TWO_FILES, True),  # The first node has lost its disk.
+        ([(9, 8)], TWO_FILES, True),
+        ([], TWO_FILES, True),
+    ],
+)
+def test_only_a_roll_from_format_8_accepts_a_job_with_no_upload(formats_before, holders, is_breach):
+    lines = {
+        f"formats {number}": event("formats", number / 10, formats={"n0": first, "n1": second})
+        for number, (first, second) in enumerate(formats_before)
+    }
+    look = event("copies", 1.1, job="j", key="key", holders=holders, has_upload="upload" in holders)
+    risen = event("formats", 0.6, formats={"n0": 9, "n1": 9})
+    found = [violation.check for violation in check(story(copies=look, risen=risen, **lines))]
+    assert found == ["accepted_jobs_are_on_three_disks"] * is_breach
+
+
 @pytest.mark.parametrize("copies", [0, 2, 3])
 def test_a_job_that_is_done_when_it_is_accepted_needs_three_copies_of_its_result(copies):
     history = [

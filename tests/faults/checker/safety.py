@@ -23,6 +23,7 @@ AUDITED_FLOPS = 1e11
 PROGRESS = ("slices_done", "steps_done", "fraction_done")
 COPIES = 3
 FILES_AT_ACCEPTANCE = 3  # The upload, the leaves and the plan.
+FORMAT_THAT_KEEPS_UPLOADS = 9
 # docs/node.md: no file is collected before it is this old.
 COLLECTION_SECONDS = 2
 DISK_LOSSES = ("wipe", "roll_back", "corrupt", "rot", "destroy", "preempt", "notice")
@@ -34,7 +35,24 @@ DOUBT_OF_LOGS = re.compile(
 )
 
 
+def _uploads_are_kept_from(record: Record) -> float:
+    """The end of a roll from format 8, if there was one. Until then any node may plan by it.
+
+    A new folder says 8 for a moment in any cluster, so each node need only have said 9 once.
+    """
+    risen: set[str] = set()
+    for number, look in enumerate(record.events("formats")):
+        formats = look["formats"]
+        risen |= {node for node in formats if formats[node] >= FORMAT_THAT_KEEPS_UPLOADS}
+        if risen and number == 0:
+            return -math.inf
+        if risen >= formats.keys():
+            return look["time"]
+    return math.inf if record.events("formats") else -math.inf
+
+
 def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
+    uploads_are_kept_from = _uploads_are_kept_from(record)
     first_sent = {event["key"]: event["time"] for event in reversed(record.events("sending"))}
     first_looks = {event["job"]: event for event in reversed(record.events("copies"))}
     for id, look in first_looks.items():
@@ -49,7 +67,8 @@ def accepted_jobs_are_on_three_disks(record: Record) -> Breaches:
         if not under_way and looked - sent >= COLLECTION_SECONDS:
             continue
         safe = [nodes for nodes in look["holders"].values() if len({*nodes, *lost}) >= COPIES]
-        if len(safe) < FILES_AT_ACCEPTANCE and len(lost) < COPIES:
+        is_of_format_8 = sent < uploads_are_kept_from and not look["has_upload"]
+        if len(safe) < FILES_AT_ACCEPTANCE - is_of_format_8 and len(lost) < COPIES:
             yield looked, f"job {id} was accepted with these copies: {look['holders']}"
 
 

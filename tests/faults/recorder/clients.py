@@ -15,7 +15,7 @@ import harrow
 
 from ..api import Api, Reply, has_ended
 from ..events import EventLog
-from ..folders import Folders, holders_by_blob, holders_of_result
+from ..folders import Folders, formats_of, holders_by_blob, holders_of_result, holds_an_upload
 from .requests import Requests
 from .workloads import Submission, make_submission, prepared
 
@@ -61,6 +61,8 @@ class Client:
     def submit(self, submission: Submission) -> str | None:
         """Returns the job's id. Some submissions race themselves through two nodes."""
         silences = 0
+        if formats := formats_of(self.shared.folders):
+            self.shared.history.write("formats", formats=formats)
         while not self.shared.over.is_set():
             nodes = [self.any_node() for _ in range(1 + (self.rng.random() < SHARE_SENT_TWICE))]
             timeout = SUBMIT_SECONDS[min(silences, len(SUBMIT_SECONDS) - 1)]
@@ -78,6 +80,7 @@ class Client:
         if reply.ok and self.shared.folders:
             job = reply.json()["id"]
             copies = {"holders": holders_by_blob(self.shared.folders, job)}
+            copies["has_upload"] = holds_an_upload(self.shared.folders, job)
             if result := reply.json()["result"]:
                 copies["of_result"] = holders_of_result(self.shared.folders, job, result)
             self.shared.history.write("copies", job=job, key=submission.key, **copies)
