@@ -20,6 +20,11 @@ PROGRAMS = [
     "docs/symmetry.md",
     "docs/sweeps.md",
     "docs/eigenvalues.md",
+    "docs/accuracy.md",
+    "docs/circuits.md",
+    "docs/wide-arithmetic.md",
+    "docs/environments.md",
+    "docs/real-norms.md",
 ]
 
 
