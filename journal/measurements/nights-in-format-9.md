@@ -75,3 +75,17 @@ Default settings, on AVX2. All 240 answers were right, to 9e-14. The aim of 2.5 
 Eight circuits were certified, and six norms proved. `overlap-d2`, `quench-d5`, `quench-d4` and `quench-d3` ended last, each after two runs.
 Besides the proofs, this commit has [moved weights](../decisions/bond-weights.md), [mirrors on a busy cluster](../decisions/sector-kernels.md) and [faster dense kernels](../decisions/towards-the-roofline.md). Their entries give each gain by itself, on single jobs.
 It lacks the seals of [Z40 and Z41](../bugs/Z40-faults-in-scaling-and-loading.md), and later changes.
+
+## With the kernels for sectors
+
+Default settings, on AVX2. All 480 answers were right. Both nights miss their aim of 2.
+
+| | a5aaf695 | 613a106a | ratio of medians |
+|---|---|---|---|
+| `night --plain --at-once`, jobs an hour | 696, 821, 828 | 1,281, 1,393, 1,432 | 1.70 |
+| its share of the zgemm limit | 0.29 to 0.34 | 0.42 to 0.44 | |
+| `night --symmetric --at-once`, jobs an hour | 1,363, 1,556, 1,618 | 2,590, 2,818, 2,947 | 1.81 |
+| its share of the zgemm limit | 0.28 to 0.30 | 0.45 to 0.47 | |
+| processor seconds of both commands | 10,298, 8,842, 8,688 | 5,673, 5,232, 5,064 | 0.59 |
+
+Eleven circuits of the plain night were certified, and six of the symmetric night.

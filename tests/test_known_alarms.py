@@ -1,0 +1,67 @@
+"""Answers that docs/known-issues.md says are withheld. Each test states the answer that is due."""
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+
+import harrow
+
+from .test_counts import EDGES, INDEPENDENT_SETS_OF_9_BY_9, NOT_BOTH
+
+
+def known_issue(raises):
+    return pytest.mark.xfail(strict=True, raises=raises, reason="see docs/known-issues.md")
+
+
+CANCELLING = pytest.mark.parametrize(
+    "small", [2.0**-4, pytest.param(2.0**-40, marks=known_issue(harrow.Inexact))]
+)
+
+
+@CANCELLING
+def test_a_sweep_that_loses_its_digits_goes_on_in_wide_arithmetic(small):
+    row = harrow.transfer([np.diag([1 + small, 1])], ["ab"], ["a"], ["b"])
+    values = row.powers([np.ones(2)], [np.array([1.0, -1])], [2, 3])
+    assert float(values[1]) == pytest.approx(small * (3 + small * (3 + small)), rel=1e-10, abs=0)
+
+
+@CANCELLING
+def test_so_does_a_circuit_from_qiskit(small):
+    circuit = QuantumCircuit(2)
+    circuit.rx(1, 0)
+    circuit.cx(0, 1)
+    circuit.rzz(0.5, 0, 1)
+    circuit.cx(0, 1)
+    circuit.rx(small - 1, 0)
+    flipped = complex(harrow.amplitudes(circuit, ["10"])[0])
+    assert abs(flipped) == pytest.approx(np.sin(small / 2), rel=1e-10, abs=0)
+
+
+@known_issue(harrow.Inexact)
+def test_a_reading_far_below_the_largest_sector_has_its_digits():
+    row = harrow.transfer([np.diag([1e200, 3])], ["ab"], ["a"], ["b"])
+    assert float(row.powers([np.ones(2)], [np.array([0.0, 1])], [1, 2])[1]) == pytest.approx(9)
+
+
+@pytest.mark.parametrize("bits", [0, pytest.param(60, marks=known_issue(harrow.Inexact))])
+def test_a_gauge_on_the_bonds_changes_no_eigenvalue(bits):
+    random = np.random.default_rng(0)
+    matrix = random.normal(size=(40, 40))
+    matrix += matrix.T
+    gauge = 2.0 ** random.integers(0, bits + 1, 40)
+    row = harrow.transfer([matrix * gauge / gauge[:, None]], ["ab"], ["a"], ["b"])
+    largest = max(np.linalg.eigvalsh(matrix), key=abs)
+    assert complex(row.eigenvalues(1)[0]) == pytest.approx(largest, rel=1e-10)
+
+
+@known_issue(harrow.Inexact)
+def test_a_right_entry_far_below_the_largest_has_a_logarithm():
+    small = 1e-20
+    result = harrow.contract([np.diag([1, -small]), np.array([0.3, -0.7])], ["ab", "b"], "a")
+    assert np.log(result)[1] == pytest.approx(np.log(0.7 * small))
+
+
+@known_issue(OverflowError)
+def test_a_large_count_can_be_rounded_after_it_was_picked_up_by_its_id(client):
+    job = client.submit([NOT_BOTH] * len(EDGES), EDGES, ())
+    assert round(client.job(job.id).result()) == INDEPENDENT_SETS_OF_9_BY_9
