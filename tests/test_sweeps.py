@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+import quimb
 import quimb.tensor as qtn
 from qiskit import QuantumCircuit
 from qiskit.quantum_info import Statevector
@@ -288,3 +289,43 @@ def test_the_command_does_not_print_a_reading_for_the_means(tmp_path: Path) -> N
     np.savez(network, network=structure, t0=[1.0, 2], t1=[1.0, 1], t2=[1.0, 3])
     with pytest.raises(harrow.Refused, match="not yet its answer"):
         harrow.command.run("run", network, "--readings", "[[1,2],[2,3]]", "--legend", "[1]")
+
+
+def test_lengths_that_the_call_reorders_are_not_given_to_whoever_asks_for_its_name(
+    client: harrow.Client,
+) -> None:
+    row, ends = harrow.transfer([np.diag([2.0, 0])], ["ab"], "a", "b"), [np.ones(2)]
+    row.powers(ends, ends, [1, 2, 2], client, name="rising")
+    assert np.allclose(client.job("rising").result(PATIENCE_SECONDS).value, [2, 4, 4])
+    for _ in range(2):
+        falling = row.powers(ends, ends, [3, 1], client, name="falling", idempotency_key="falling")
+        assert np.allclose(falling.value, [8, 2])
+    with pytest.raises(harrow.HarrowError, match="part"):
+        client.job("falling")
+
+
+def test_a_quimb_row_takes_its_labels_by_keyword_and_kets_as_its_ends() -> None:
+    network, ends = qtn.Tensor([[1.0, 2], [3, 4]], "ab"), ([quimb.up()], [quimb.down()])
+    for row in (
+        harrow.transfer(network, before="a", after="b"),
+        harrow.transfer(network, "a", after="b"),
+        harrow.transfer(network, "a", "b"),
+    ):
+        assert np.allclose(row.powers(*ends, [1, 2]).value, [2, 10])
+    with pytest.raises(TypeError, match="before, after"):
+        harrow.transfer([np.eye(2)], ["ab"], "a")
+
+
+def test_bonds_in_no_order_are_refused() -> None:
+    with pytest.raises(harrow.Refused, match="set has no order"):
+        harrow.transfer([np.eye(2)] * 2, ["aA", "bB"], {"a", "b"}, {"A", "B"})
+
+
+def test_a_start_may_be_booleans_and_other_objects_get_advice_that_works() -> None:
+    state, step = qtn.MPS_computational_state("10"), qtn.Circuit.from_gates([("X", 1)])
+    with pytest.raises(TypeError, match="psi0"):
+        harrow.echo(state, step, 1)
+    for start in (np.array([True, False]), qtn.Circuit(psi0=state)):
+        assert np.allclose(harrow.evolve(start, step, 1, {"ZI": 1, "IZ": 2}).value, [1, -3])
+    with pytest.raises(TypeError, match="no MPO"):
+        harrow.evolve("10", step, 1, qtn.MPO_ham_heis(2))

@@ -8,18 +8,20 @@ from ..circuits.formats import as_circuit
 from ..circuits.gates import Circuit
 from ..circuits.state import exact_operator, exact_state
 from ..errors import Refused
-from ..network import as_network
+from ..network import as_network, is_from_quimb
 from .unrolling import Layer, tensors_of
 
 
 def start_layer(start: Any) -> Layer:
     is_text = isinstance(start, str) and start.isdigit()
     if is_text or isinstance(start, list | tuple | np.ndarray):
-        bits = [str(bit) for bit in start]
+        bits = [str(int(bit) if isinstance(bit, bool | np.bool_) else bit) for bit in start]
         if not bits or not set(bits) <= {"0", "1"}:
             raise Refused(f"a bitstring has only 0 and 1, unlike {start!r:.80}")
         vectors = [(np.eye(2)[int(bit)], [qubit]) for qubit, bit in enumerate(bits)]
         return Layer(vectors, after=range(len(bits)))
+    if is_from_quimb(start):
+        raise TypeError("the start is a bitstring or a circuit; give an MPS as `Circuit(psi0=mps)`")
     return circuit_layer(as_circuit(start))
 
 

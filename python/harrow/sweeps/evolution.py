@@ -6,6 +6,7 @@ import numpy as np
 
 from ..client.client import Client
 from ..errors import Refused
+from ..network import is_from_quimb
 from ..observables.terms import Term, read_terms
 from ..options import DEFAULT_TOLERANCE, check_job_keywords
 from ..result import Result
@@ -33,6 +34,8 @@ def evolve(
         raise Refused("`evolve` takes no `atol`: its `tolerance` is relative to each term's norm")
     if options.get("legend") is not None or options.get("readings") is not None:
         raise Refused("`evolve` makes its own `readings` and `legend`")
+    if is_from_quimb(observe):
+        raise TypeError("`evolve` takes no MPO or PEPO; give a dict of terms, or a Pauli sum")
     ket = start_layer(start)
     qubits = range(len(ket.after))
     layers = step_layers(step, as_count(steps, "`steps`"), len(qubits))

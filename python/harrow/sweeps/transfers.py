@@ -1,5 +1,6 @@
 """A row of a lattice as a matrix that is never formed."""
 
+import contextlib
 from collections.abc import Hashable, Iterable
 from typing import Any
 
@@ -11,6 +12,7 @@ from ..embedded import contract
 from ..errors import Refused
 from ..network import Labels, Network, as_network, is_from_quimb
 from ..options import check_job_keywords
+from ..parts import as_parts
 from ..problems import sorted_problems
 from ..result import Result
 from ..symmetry.arrays import is_symmray
@@ -51,7 +53,10 @@ class Transfer:
         options["client"] = client
         check_job_keywords("powers", options)
         counts = [as_count(length, "a length") for length in lengths]
-        rising = read_sweep(self.sweep(first, last, sorted(counts)), options)
+        sweep = self.sweep(first, last, sorted(counts))
+        is_part = client is not None and counts != sorted(counts)  # Its job has another order.
+        with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
+            rising = read_sweep(sweep, own)
         places = np.argsort(np.argsort(counts, kind="stable"))
         return sorted_problems(rising, lambda entries: entries[places], ("length",))
 
@@ -99,7 +104,9 @@ class Transfer:
             if not set(structure.output) <= set(bonds) <= set(structure.sizes):
                 raise Refused(f"`{name}` must have the open labels {list(bonds)!r:.200}")
         else:
-            vectors = list(given)
+            vectors = [
+                np.ravel(one) if np.shape(one)[1:] == (1,) else one for one in given
+            ]  # Kets.
             if len(vectors) != len(bonds) or any(np.ndim(one) != 1 for one in vectors):
                 raise Refused(f"`{name}` must be a network, or a list of {len(bonds)} vectors")
             network = _plain_network(vectors, [(label,) for label in bonds])
@@ -109,16 +116,26 @@ class Transfer:
 
 
 def transfer(
-    arrays: Any, inputs: Iterable[Any], before: Labels, after: Labels | None = None
+    arrays: Any,
+    inputs: Iterable[Any] | None = None,
+    before: Labels | None = None,
+    after: Labels | None = None,
 ) -> Transfer:
     """One row, as `(arrays, inputs, before, after)` or `(quimb_network, before, after)`.
 
     `before` and `after` list its open labels: `after[k]` of one row joins `before[k]` of the next.
     Nothing is computed yet.
     """
-    if after is not None:
-        return Transfer(_plain_network(arrays, inputs), tuple(before), tuple(after))
-    return Transfer(_plain_network(arrays, None), tuple(inputs), tuple(before))
+    given = [one for one in (inputs, before, after) if one is not None]
+    has_labels = is_from_quimb(arrays) or isinstance(arrays, Network)
+    if len(given) < (2 if has_labels else 3):
+        raise TypeError("give (arrays, inputs, before, after), or (quimb_network, before, after)")
+    if any(isinstance(side, set | frozenset) for side in given[-2:]):
+        raise Refused(
+            "give `before` and `after` as lists: they join by place, and a set has no order"
+        )
+    network = _plain_network(arrays, inputs if len(given) == 3 else None)
+    return Transfer(network, tuple(given[-2]), tuple(given[-1]))
 
 
 def _plain_network(arrays: Any, inputs: Iterable[Labels] | None) -> Network:
