@@ -66,7 +66,7 @@ The machine was busy, so times are of the processor unless they are said to be b
 | Width 23 on 26 of 32 nodes of 64 MiB, with rank 0 killed | Within 8e-15. The vectors together are at least 12 times a node's cap. The largest node held 51 MiB. |
 | AKLT, widths 4, 6 and 8, five eigenvalues | As scipy's `eigsh`, with the triplet. |
 
-Width 26 was not run through a kill: its checkpoints need over 10 GB of disk. One vector of 8 times a node's memory needs over 100 nodes, and was only planned.
+Wider rows were [run through a kill later](#through-a-kill).
 
 One thread, in ms. A step is a product with its orthogonalisation, and the product's share of it is from `perf`.
 
@@ -126,6 +126,36 @@ Two runs can be compared only if they give the same basis of each eigenvalue's s
 Each vector is then an ordinary output, which the runs' comparison checks. A multiplet that k cuts gives another subspace in each run, and so raises. The client turns the phase afterwards, when no comparison depends on it.
 A vector's error is its residual over its gap, so such a search goes on to a residual that is 64 times smaller, or to its floor. Both runs may stop at that floor, so a check also moves each vector by a last place of the scale over the gap.
 The AKLT recipe gives the entanglement levels of scipy's `eigsh`.
+
+## Through a kill
+
+The aim was to match Kaufman's values at width 26, and an AKLT reference, through the kill of a busy node, with vectors of 8 times a node's memory.
+Each row ran once, checked, on a `LocalCluster` of 24 one-thread nodes with the default interval of checkpoints. The gang's first member, which also has the search's state, got SIGKILL as soon as the status showed a checkpoint. The result was fetched by name.
+`test_a_killed_node_loses_no_eigenvalue` is the same trial at width 19.
+
+| | critical Ising, width 26 | AKLT, width 11 |
+|---|---|---|
+| k, and `krylov_vectors` | 3, 10 | 5, 20 |
+| a node's cap | 512 MiB | 88 MiB |
+| all vectors, and in caps | 12 of 512 MiB: 12 | 22 of 32 MiB: 8 |
+| largest node, sampled from outside | 310 MiB | 67 MiB |
+| killed at step, and resumed from | 2,184 and 1,924 (52 for each product) | 202 and 198 (11 for each product) |
+| the reference | Kaufman's formula | scipy's `eigsh`, with a product in numpy |
+| largest difference | 1.1e-14 in a logarithm | 8e-15, relative |
+| error estimate | 4.6e-12 | 4.3e-12 |
+| runs, and recoveries | 2, 1 | 2, 1 |
+| flops | 1.45e12 | 3.14e12 |
+| most disk, sampled every 10 s | 16.2 GiB | 2.8 GiB |
+| seconds by the clock | 846 | 532 |
+
+The Ising logarithms are 24.182158173120605, 24.15193210726489 and 23.940790685629974. The AKLT eigenvalues are 18.8205497014456, then 11.5869549243424 twice, and -10.7618216810948 twice.
+
+**The times say little.** Both clusters shared 8 cores with each other and with other work, on a machine of 32 cores at a load of about 200, and nodes run at a low priority. A trial at width 20 took 3 s for each product there, and was stopped after 100 s. Width 26 took about 5 s, so waiting set the pace.
+The Ising gang completed its first step 49 to 59 s after the kill, where the plan had predicted 36 s, and the status reported a standstill of over 45 s. That is close to the promised 60 s, and was not timed on a quiet machine.
+
+**The aim is met for the vectors together, and not shown for each one.** One vector of 8 times a node's memory needs over 100 nodes for k = 3, and was only planned.
+
+The AKLT row was first refused on 20 nodes of 80 MiB, with the advice of 23. A row of four-leg tensors on a ring is 16 times wider in its middle than its vector, and a search has no [parts](rows-in-parts.md).
 
 ## Not built
 

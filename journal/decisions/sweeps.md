@@ -93,6 +93,18 @@ A projector on a sector 2^-600 or 2^-900 below the rest, on each of 8 qubits of 
 
 [Eigenvalues](eigenvalues.md) were built in another way than was planned here, and [`expectations`](moments.md) now uses these readings.
 
+## Tried as a new user
+
+About 70 calls of `powers`, `eigenvalues`, `evolve` and `echo` took the inputs that a physicist would have, and their answers were compared with dense matrices: MPOs, MPSs, rows of a quimb PEPS, qiskit's operators, numpy arrays in place of lists, a twisted six-vertex row, an exclusion process, and jobs fetched by name. Two could mislead without an error.
+
+| fault | cure |
+|---|---|
+| `powers` sorts its lengths for the job, and puts the values back in the client. So for the lengths 5, 0, 2 a job that was fetched by name gave the values of 0, 2, 5. | Such a job is named as a part, as those of `amplitudes` are. A legend could carry the order, but would be a second kind of legend for a rare call. |
+| Sets as `before` and `after` joined the bonds in the order of their hashes. | They are refused. |
+
+Smaller ones were mended too. A quimb row did not take `before=` and `after=` by keyword, quimb's kets were refused as ends, and booleans as a start. The errors for an MPS as the start, and for an MPO as the terms, each advised giving just that.
+A job with one reading is an ordinary job, so it is fetched as a number, where the call gives a list of one. That stays, and the manual says so.
+
 ## Why steps were slow
 
 A listing of the programs' passes showed four causes. Times are of one thread on a busy machine, in one run.
