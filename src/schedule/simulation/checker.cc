@@ -32,7 +32,7 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
   bool lends = false;
   for (const Put& put : transaction.puts) {
     trace_ = checksum(bytes_of(put.value), checksum(bytes_of(put.key), trace_));
-    see_put(put, revision);
+    see_put(put, transaction, revision);
     if (put.key == job_keys::progress(job_of(put.key))) progressed = job_of(put.key);
     lends |= put.key.starts_with(job_keys::kLoans);
   }
@@ -57,7 +57,7 @@ void Checker::discarded(const CheckpointId& checkpoint) {
   }
 }
 
-void Checker::see_put(const Put& put, Revision revision) {
+void Checker::see_put(const Put& put, const Transaction& transaction, Revision revision) {
   const JobId id = job_of(put.key);
   if (put.key.starts_with(job_keys::kRecords)) {
     see_record(decode<JobRecord>(put.value), revision);
@@ -68,7 +68,9 @@ void Checker::see_put(const Put& put, Revision revision) {
   } else if (put.key.starts_with(job_keys::kEnds)) {
     see_end(id, decode<JobEnd>(put.value));
   } else if (put.key == job_keys::progress(id)) {
-    see_progress(id, decode<Progress>(put.value));
+    const bool ends_epoch =
+        std::ranges::count(transaction.puts, job_keys::epoch(id), &Put::key) > 0;
+    see_progress(id, decode<Progress>(put.value), ends_epoch);
   } else if (put.key.starts_with(job_keys::work(id)) || put.key == job_keys::queue(id)) {
     see_work(id, put, revision);
   }
@@ -131,9 +133,12 @@ void Checker::see_sum(const JobId& id, const Put& put) {
   job.slices_committed += slices_of(job.shape, sum.task);
 }
 
-void Checker::see_progress(const JobId& id, const Progress& progress) {
+// A coordinator may withdraw a need too, but only a planner ends the epoch as it does so. The job's
+// record would not tell them apart, since a refusal may leave it alone.
+void Checker::see_progress(const JobId& id, const Progress& progress, bool ends_epoch) {
   Job& job = jobs_.at(id);
-  const bool is_by_planner = job.progress.need && !progress.need;
+  const bool is_by_planner =
+      ends_epoch && job.progress.need && !progress.need && progress.epoch == job.progress.epoch;
   require(is_by_planner || progress.epoch.value == job.epoch,
           "job {} took a write from epoch {} in epoch {}", id, progress.epoch, job.epoch);
   require(progress.fraction_done >= job.progress.fraction_done, "job {}'s fraction went back", id);

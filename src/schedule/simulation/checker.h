@@ -55,11 +55,11 @@ class Checker {
   Checksum trace() const { return trace_; }
 
  private:
-  void see_put(const Put& put, Revision revision);
+  void see_put(const Put& put, const Transaction& transaction, Revision revision);
   void see_record(const JobRecord& record, Revision revision);
   void see_work(const JobId& id, const Put& put, Revision revision);
   void see_sum(const JobId& id, const Put& put);
-  void see_progress(const JobId& id, const Progress& progress);
+  void see_progress(const JobId& id, const Progress& progress, bool ends_epoch);
   void see_end(const JobId& id, JobEnd end);
   void see_loan(const JobId& id, const Loan& loan);
   void see_demand(const JobId& id, const Demand& demand);
