@@ -61,4 +61,4 @@ After the fixes, one norm stopped at an internal check, and one circuit had not 
 
 - A fault in the head's rounding, or just after it, meets only the usual audit with 512 times its slack, which is about 3e-11 of the tensor's norm. The largest such error that was seen was 5e-13.
 - A norm's bound is for the tensors as they were submitted. Unlike a certificate, it is given also where the client has rounded them, as in `harrow.expectations`. No bound came within a factor of 4 of its error, but no theorem covers those roundings.
-- Z42: a job that had stopped to take 18 nodes, of which 2 then left, stood still for the whole 120 s of `kLongestStopToGrow`. Its request kept the old size, which the planner refuses. It was seen once, and is not fixed.
+- Z42: a job that had stopped to take 18 nodes, of which 2 then left, stood still for the whole 120 s of `kLongestStopToGrow`. Its request kept the old size, which the planner refuses. It was seen once, and has since been [fixed](../bugs/Z42-stood-still-for-nodes-that-had-left.md).

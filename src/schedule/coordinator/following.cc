@@ -6,7 +6,7 @@
 // work, and stops.
 //
 // No job stands still for a plan that it can do without. A request ends when the nodes return, or
-// when a faster plan is slow to come.
+// when a try at a faster plan fails, or that plan is slow to come.
 #include <spdlog/spdlog.h>
 
 #include <cmath>
@@ -92,14 +92,17 @@ void Coordinator::go_on_stopping() {
   need_plan({.cause = Cause::kGrown, .cluster = offer_.taken});
 }
 
-// A planner's transaction needs the progress that it has read, so only one of the two takes effect.
 void Coordinator::withdraw_if_needless() {
   const PlanNeed& need = *job_.progress.need;
   if (!need.follows_cluster()) return;
   const bool is_needless = need.cause == Cause::kGrown
                                ? job_.loan.paused || job_.now - needed_since_ >= kLongestStopToGrow
                                : !job_.loan.paused;
-  if (!is_needless) return;
+  if (is_needless) withdraw_need();
+}
+
+// A planner's transaction needs the progress that it has read, so only one of the two takes effect.
+void Coordinator::withdraw_need() {
   spdlog::info("job {}: it keeps its plan", job_.id);
   job_.progress.need.reset();
   offer_.since = job_.now;

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/durable_ledger.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 #include "schedule/simulation/schedules.h"
 #include "schedule/tunables.h"
@@ -184,6 +185,27 @@ TEST(FollowingTheCluster, AJobWhoseClusterTriplesTakesAllOfItAndLosesNoStep) {
   });
 }
 
+// See Z42. It goes on at once, and later takes those that are left, if they are worth it.
+TEST(FollowingTheCluster, AJobThatStopsForNodesWhichThenLeaveComputesAgainWithinAMinute) {
+  for_each_scene(20, [](Scene& scene) {
+    // Otherwise its last save outlasts their leases, so the planner is sure to miss them.
+    const bool has_asked = scene.world.chance(0.5);
+    scene.start_narrow({.slow_save = Seconds(has_asked ? 0 : 12)});
+    ASSERT_TRUE(scene.within(45, [&] {
+      const Progress& progress = scene.seen().progress;
+      return has_asked ? progress.need.has_value() : progress.following.stops_to_grow > 0;
+    }));
+    const std::size_t left = scene.world.chance(0.5) ? kNodes - 2 : kFewNodes;
+    scene.lose_all_but(left);
+    scene.pass(Seconds{30});  // By then it has stopped.
+    const std::uint64_t steps = scene.seen().progress.steps_done;
+    ASSERT_TRUE(scene.within(30, [&] { return scene.seen().progress.steps_done > steps; }));
+    EXPECT_TRUE(scene.within(60, [&] { return scene.seen().loan.nodes.size() == left; }));
+    scene.expect_done();
+    EXPECT_EQ(scene.status().progress.first_attempt, FirstAttempt());
+  });
+}
+
 TEST(FollowingTheCluster, ButNotIfItEndsSoonOrOtherJobsWantTheNodes) {
   for_each_scene(20, [](Scene& scene) {
     const bool is_brief = scene.world.chance(0.5);
@@ -211,6 +233,22 @@ TEST(FollowingTheCluster, AJobThatNeedsAPlanGetsOneOrSaysWhyNot) {
     scene.bring_back();
     EXPECT_TRUE(scene.within(cause == 1 ? 30 : 150, [&] { return scene.computes(); }));
     EXPECT_EQ(scene.seen().plans, 1);
+  });
+}
+
+TEST(FollowingTheCluster, ADeposedCoordinatorThatWithdrawsANeedIsCaught) {
+  for_each_scene(1, [](Scene& scene) {
+    scene.start_wide({.planners_are_silent = true});
+    ASSERT_TRUE(scene.within(90, [&] { return scene.seen().progress.need.has_value(); }));
+    Progress late = scene.seen().progress;
+    late.need.reset();
+    Ledger& ledger = scene.cluster.ledger();
+    ledger.commit({.puts = {{job_keys::epoch(scene.job), ""}}});
+    EXPECT_THAT(
+        [&] {
+          ledger.commit({.puts = {{job_keys::progress(scene.job), encode(late)}}});
+        },
+        testing::ThrowsMessage<Bug>(HasSubstr("took a write from epoch")));
   });
 }
 

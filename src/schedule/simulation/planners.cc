@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/replanning.h"
+#include "ledger/nodes/membership.h"
 #include "schedule/passing_on.h"
 #include "schedule/simulation/cluster.h"
 
@@ -55,9 +56,15 @@ void Cluster::end_need(MachineNumber planner, const JobId& job, MachineNumber as
   LedgerLink link(world_, ledger_, planner);
   const std::optional<PlanWanted> wanted = read_plan_wanted(link, job);
   if (!wanted) return;
+  const PlanNeed& need = wanted->need();
+  const bool have_left =
+      need.follows_cluster() && read_live_nodes(link).size() < need.cluster.nodes;
   const auto tell = [=, this] {
-    handle(asker, job, [](schedule::Coordinator& it, Seconds now) { it.on_plan_reply("", now); });
+    handle(asker, job, [=](schedule::Coordinator& it, Seconds now) {
+      it.on_plan_reply(have_left ? "further nodes have left meanwhile" : "", now);
+    });
   };
+  if (have_left) return world_.send(planner, asker, tell);
   world_.on(planner, Seconds{world_.uniform(0, kMostCommitSeconds)},
             [=, this, change = meeting(link, *wanted, natures_.at(job))] {
               world_.commit_from(planner, change);
