@@ -91,9 +91,21 @@ def nodes_of_full_and_smaller_gangs(job: harrow.Job, gang_size: int) -> tuple[se
     return full, smaller
 
 
+def bounds_of_own_gangs(cluster: harrow.LocalCluster, job: harrow.Job) -> dict[str, int]:
+    """By node, the largest. A job's status has only those of a full gang and of the smallest."""
+    line = re.compile(rf"job {job.id}: its bound in a gang of \d+ is (\d+) bytes")
+    return {
+        node["id"]: max(map(int, line.findall(Path(node["log"]).read_text())), default=0)
+        for node in cluster.layout["nodes"]
+    }
+
+
 @pytest.fixture(scope="module", params=[1, 3], ids="{} threads".format)
 def small_cluster(request):
-    with harrow.LocalCluster(NODES, "96MiB", threads=request.param, checkpoint_seconds=0.1) as one:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("SPDLOG_LEVEL", "debug")
+        one = harrow.LocalCluster(NODES, "96MiB", threads=request.param, checkpoint_seconds=0.1)
+    with one:
         # The survey's buffers are within the cap, but no part of a job's bound.
         with one.client() as client:
             eventually(lambda: all(node.rates for node in client.nodes()))
@@ -120,6 +132,8 @@ def test_no_node_exceeds_the_bound_of_a_random_plan(small_cluster, number):
     above = nodes_above(watch, plan.peak_node_bytes)
     assert above.keys() <= smaller or len(above) <= left_over
     assert not (full - smaller) & above.keys()
+    own_bounds = bounds_of_own_gangs(small_cluster, job)
+    assert {node: peak for node, peak in above.items() if peak > own_bounds[node]} == {}
     assert not nodes_above(watch, plan.min_nodes_peak_bytes)
 
 

@@ -7,6 +7,7 @@
 #include "base/confinement.h"
 #include "base/cores.h"
 #include "base/hang_detection/watched_thread.h"
+#include "base/machine/machine.h"
 #include "base/priority.h"
 #include "base/seats/seat.h"
 #include "base/timesheet.h"
@@ -180,6 +181,8 @@ class GangWork {
       throw Unavailable("its share in a gang of {} needs {}, but it can spare only {}",
                         setup_.members.size(), format_bytes(needed), format_bytes(allowed));
     }
+    spdlog::debug("job {}: its bound in a gang of {} is {} bytes", join_request_.job,
+                  setup_.members.size(), needed + library_memory());
     take_memory(needed);
     require_runnable(plan, [&] { return inputs_->leaf_file; });
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
