@@ -50,7 +50,7 @@ So a job that could keep its work now holds its last narrow checkpoint beside a 
 
 A strip of 11 x 40 on seven nodes of 512 MiB had checkpoints of 90 MiB at step 225 and of 360 MiB at step 281. The nodes were restarted with 56 MiB. The job went on from the narrow one 24 s later, and its answer was right.
 
-It does not help if the plan has no narrow place, or if the gang passes each while it is still saving. With an interval of 2 s, and operations of 7 s, that strip saved only within operations, and began again.
+It does not help if the plan has no narrow place ([Z43](../bugs/Z43-no-narrow-checkpoint.md)), or if the gang passes each while it is still saving. With an interval of 2 s, and operations of 7 s, that strip saved only within operations, and began again.
 
 ## Figures
 

@@ -38,7 +38,7 @@ A strip of 11 x 24 on seven nodes of 512 MiB, with an interval of 4 s.
 | Only a wide one, at step 251 | Either of those | It began again, said so, and was right. |
 
 **It protects less often than one would think.** Between steps 109 and 251, over six rows, the job saved no other narrow checkpoint, and the old one expired at twice its steps. A strip of 10 x 12 saved nine checkpoints, all wide.
-[The design](../decisions/following-the-cluster.md#keeping-a-narrow-checkpoint) names two causes. Which applied here was not traced.
+[The design](../decisions/following-the-cluster.md#keeping-a-narrow-checkpoint) names two causes. Here the plans had no narrow place: see [Z43](../bugs/Z43-no-narrow-checkpoint.md).
 
 ## Read, with no fault found
 

@@ -1,5 +1,6 @@
 #include "plan/checkpoint_places.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "plan/liveness.h"
@@ -17,6 +18,41 @@ Plan plan_strip() {
 
 CheckpointRoom on_each_disk(Bytes room) {
   return [room](Rank gang_size) { return gang_size * room; };
+}
+
+// In a sweep of a long strip that turns at the end of each row: the share of the wide marked places
+// in its second half that have a narrow one to stand in for them (schedule/narrow_checkpoint.h).
+double share_with_a_stand_in(int width) {
+  constexpr int kRows = 200;
+  layout::Example example = layout::strip_example(width, kRows, 4);
+  for (int row = 1; row < kRows; row += 2)
+    std::ranges::reverse(std::span(example.network.inputs).subspan(row * width, width));
+  ClusterProfile cluster{.nodes = 7, .memory = 512 * MiB};
+  cluster.rates.flops_per_core = 1e9;
+  const Program program = make_plan(example.network, cluster, {.path = example.path}).program;
+  const std::vector<double> saved = saved_elements(program);
+  const double widest = std::ranges::max(saved);
+  double steps = 0, narrow_at = 0, wide = 0, served = 0;
+  for (std::size_t i = 0; i < saved.size(); ++i) {
+    steps += program.operations[i].steps;
+    if (!program.operations[i].checkpoint_after) continue;
+    if (2 * saved[i] <= widest) {
+      narrow_at = steps;
+    } else if (2 * i >= saved.size()) {
+      ++wide;
+      served += 2 * narrow_at >= steps;
+    }
+  }
+  return served / wide;
+}
+
+TEST(CheckpointPlaces, ALongSweepOfALargeTensorHasNarrowPlacesAllAlong) {
+  EXPECT_EQ(share_with_a_stand_in(11), 1);
+}
+
+// A known issue: see Z43.
+TEST(CheckpointPlaces, ALongSweepOfATensorOfUnder128MiBHasNoneYet) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(share_with_a_stand_in(10), 1), "share_with_a_stand_in");
 }
 
 TEST(CheckpointPlaces, APlanWhoseCheckpointsFitIsLeftAlone) {
