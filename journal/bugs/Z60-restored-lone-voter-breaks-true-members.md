@@ -30,4 +30,4 @@ A learner can still publish in the moment before its node hears of the true ledg
 
 ## How often
 
-Once, in about 25 runs of that test, of which a third were on the disk. No test forces it yet.
+Once, in about 25 runs of that test, of which a third were on the disk. `LocalMember.ALearnerIsStoppedOnceItsLedgerIsSuperseded` forces the case that the fix covers. No test forces the race that is left.

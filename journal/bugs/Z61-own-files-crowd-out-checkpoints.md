@@ -17,7 +17,7 @@ Taking three times the leaves' size off each member's room. That job has eight b
 
 ## Fix
 
-A gang may leave three members for want of room, as many as a file has copies, if it can do without them. The test then passed three times of three on a busy host, though those runs may not have met the case.
+A gang may leave three members for want of room, as many as a file has copies, if it can do without them. The test then passed three times of three on a busy host, though those runs may not have met the case. `Recovery.AGangDoesWithoutAsManyFullMembersAsAFileHasCopies` forces it in the simulator.
 The plan still counts no room for the job's files, so a cluster without spare nodes can be left without checkpoints, and says so.
 
 ## Not tried

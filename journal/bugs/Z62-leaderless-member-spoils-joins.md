@@ -13,4 +13,4 @@ A member counted as stuck only while it followed a leader. Presumably this one h
 
 ## Fix
 
-Every member that is lost and still answers is bypassed during a join. No test forces a hung member to lose its leader.
+Every member that is lost and still answers is bypassed during a join. `HealthCheckTest.ALostMemberThatAnswersWithoutALeaderCountsAsSilent` forces a member to lose its leader.

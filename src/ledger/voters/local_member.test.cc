@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
+#include "ledger/etcd/member_client.h"
 #include "ledger/testing/eventually.h"
 #include "ledger/testing/loopback.h"
 
@@ -51,6 +52,29 @@ TEST(LocalMember, RemembersAClaimedEraAndJoinsNoLedgerThatIsSuperseded) {
   const Roster growing{.index = 900, .members = {{.node = node}}};
   EXPECT_THROW(member->start({member->report().ballot, Mode::kJoin, 0, growing.members, growing}),
                Unavailable);
+}
+
+// See Z60. A learner serves no read, so its own ledger's roster is the one that it joined with.
+TEST(LocalMember, ALearnerIsStoppedOnceItsLedgerIsSuperseded) {
+  const TemporaryFolder folder;
+  const std::vector<Address> nodes = random_loopback_addresses(2);
+  Gateway gateway(ledger_credentials("test", nodes[0].ip));
+  RosterKeeper founders_rosters(folder.path() / "first"), rosters(folder.path() / "second");
+  LocalMember founder({folder.path() / "founder", nodes[0]}, gateway, founders_rosters);
+  founder.start({founder.report().ballot, Mode::kFound, 0, {{.node = nodes[0]}}});
+  ASSERT_TRUE(eventually([&] { return founder.observe().has_value(); }));
+  const Members members = MemberClient(gateway, nodes[0]).add_learner({.node = nodes[1], .tag = 1});
+
+  Gateway learners_gateway(ledger_credentials("test", nodes[1].ip));
+  LocalMember learner({folder.path() / "learner", nodes[1]}, learners_gateway, rosters);
+  learner.start({learner.report().ballot, Mode::kJoin, 0, members, Roster{.members = members}});
+  ASSERT_TRUE(eventually([&] { return MemberClient(gateway, nodes[1]).probe().status; }));
+  learner.observe();
+  EXPECT_NE(learner.report().state, VoterReport::State::kStopped);
+
+  rosters.hear({.members = Members(4)});
+  learner.observe();
+  EXPECT_EQ(learner.report().state, VoterReport::State::kStopped);
 }
 
 // Otherwise an etcd that needs longer than that to open its database would be stopped for ever.

@@ -214,6 +214,15 @@ TEST_F(Recovery, AGangDoesWithoutAMemberThatHasNoRoomForCheckpoints) {
   }
 }
 
+// See Z61.
+TEST_F(Recovery, AGangDoesWithoutAsManyFullMembersAsAFileHasCopies) {
+  start(12, {.slice_steps = 100'000, .min_nodes = 8, .gang_size = 8});
+  for (const Rank rank : {2, 4, 6}) strike(*cluster_, Fault::kFillDisk, member(rank), 0, kForEver);
+  watch(Seconds{100});
+  const GangStatus gang = status().gangs.at(0);
+  EXPECT_LT(gang.current_step - gang.checkpoint_step, 400u);
+}
+
 TEST_F(Recovery, AGangThatCannotDoWithoutAFullMemberComputesOn) {
   start(4, {.slice_steps = 4000, .min_nodes = 4, .gang_size = 4});
   strike(*cluster_, Fault::kFillDisk, member(2), 0, kForEver);
