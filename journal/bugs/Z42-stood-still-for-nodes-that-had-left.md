@@ -24,4 +24,6 @@ A try is more than one planner: the waiting room has by then asked up to three.
 
 ## Test
 
-`FollowingTheCluster.AJobThatStopsForNodesWhichThenLeaveComputesAgainWithinAMinute`, in the simulator. It failed before. The case was not repeated on a real cluster.
+`FollowingTheCluster.AJobThatStopsForNodesWhichThenLeaveComputesAgainWithinAMinute`, in the simulator. It failed before.
+
+Once on a real cluster of 18, two new nodes were stopped while the job saved. It went back to its old plan 0.6 s after it had asked, and took the other 16 nodes a minute later.

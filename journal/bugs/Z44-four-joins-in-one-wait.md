@@ -9,5 +9,6 @@ Each time "the voters did not settle". After `harrow recover` the ledger has one
 ## Fix
 
 The test waits for each join by itself. A standstill of 60 s still fails it, but the four together may now take longer.
+Beside the same loops it then passed 8 times in 8. Those runs took 87 to 97 s against 96 to 105 s before, so the host was somewhat less busy.
 
-`WatchdogTest.TheLeaderReplacesMembersThatAnswerButApplyNothingIfTheirNodesCannot` was left alone. Its failure was [Z62](Z62-leaderless-member-spoils-joins.md), a fault of the product.
+`WatchdogTest.TheLeaderReplacesMembersThatAnswerButApplyNothingIfTheirNodesCannot` was left alone. Its failure was [Z62](Z62-leaderless-member-spoils-joins.md), a fault of the product. It passed 12 times in 12, three at a time on one core, at loads of 100 to 250.
