@@ -28,3 +28,11 @@ def test_arrays_of_any_type_and_layout_come_back_the_same(limit, monkeypatch):
     assert list(read) == list(ARRAYS)
     for name, array in ARRAYS.items():
         np.testing.assert_array_equal(read[name], array, strict=True)
+
+
+def test_another_program_can_read_a_file_that_is_still_open(tmp_path):
+    """Z70: numpy's writer flushes, and so `Network.write` always has."""
+    with open(tmp_path / "open.npz", "wb") as file:
+        npz.write_npz(file, ARRAYS)
+        with np.load(file.name) as read:
+            assert list(read) == list(ARRAYS)

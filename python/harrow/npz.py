@@ -38,6 +38,7 @@ def write_npz(file: IO[bytes], entries: Mapping[str, Any]) -> None:
     counts = len(arrays), len(arrays)
     file.write(directory)
     file.write(struct.pack("<4s4H2IH", b"PK\5\6", 0, 0, *counts, len(directory), offset, 0))
+    file.flush()
 
 
 @functools.lru_cache(maxsize=1024)
