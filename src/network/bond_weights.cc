@@ -90,6 +90,11 @@ std::vector<Bond> weighted_bonds(const Network& network, LeafReader& leaves) {
   return bonds;
 }
 
+// What all values share is a mere factor. It is not 1 if a bond's weights peak at different values.
+int common_bits(const Bits& bits) {
+  return bits.empty() ? 0 : std::ranges::max(bits);
+}
+
 // By axis, or empty for one that is not scaled.
 using Scaling = std::vector<Bits>;
 
@@ -202,8 +207,10 @@ class Gauge {
   // roots. Otherwise halving could turn one steep step into two gentle ones.
   bool are_halves_steep(const Bond& bond) {
     const Bits& half = at(bond.ends[0]);
+    const int common = common_bits(half);
     return std::ranges::all_of(bond.weights, [&](const Weight& weight) {
-      return std::ranges::equal(half, weight.bits, [](int a, int b) { return a <= b + 1; });
+      return std::ranges::equal(half, weight.bits,
+                                [&](int a, int b) { return a - common <= b + 1; });
     });
   }
 
@@ -249,7 +256,9 @@ class Gauge {
     for (std::vector<double>& of_axis : peaks.bits) {
       for (double& peak : of_axis) peak = std::log2(peak / largest);
     }
-    peaks.cancels_weights = 2 * largest <= largest_as_given;
+    int common = 0;
+    for (const Bits& bits : scaling) common += common_bits(bits);
+    peaks.cancels_weights = std::ldexp(largest, 1 - common) <= largest_as_given;
     return peaks;
   }
 

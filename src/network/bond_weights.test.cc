@@ -128,6 +128,24 @@ TEST_F(Weighted, ASteepWeightIsNotHalvedForAnotherBesideIt) {
   EXPECT_EQ(found[3][3], 0x1p-40);
 }
 
+// Z71. What all of a bond's values lose alike is a mere factor.
+TEST_F(Weighted, WeightsThatPeakAtDifferentValuesAreNotTakenToBeCancelled) {
+  const Values plain(9, 1);
+  add({0, 3}, plain);
+  add_diagonal(0, 1, {1, 0x1p-60, 0x1p-60});
+  add_diagonal(1, 2, {0x1p-4, 1, 0x1p-4});
+  add({2, 3}, plain);
+  EXPECT_EQ(absorbed(), given_);
+}
+
+TEST_F(Weighted, WeightsThatUndoEachOtherAreNotTakenToHaveSteepHalves) {
+  const Values plain(9, 1), rising{0x1p-20, 1, 1}, falling{1, 0x1p-20, 0x1p-20};
+  add({0, 6}, plain);
+  for (IndexId k = 0; k < 5; ++k) add_diagonal(k, k + 1, k % 2 ? falling : rising);
+  add({5, 6}, plain);
+  EXPECT_EQ(absorbed(), given_);
+}
+
 TEST_F(Weighted, NothingMovesIfAnEntryWouldLoseDigits) {
   add({0, 2}, {1, 1, 1, 1, 1, 1, 1, 1, 1e-305});
   add_diagonal(0, 1, {1, 1, 1e-30});
