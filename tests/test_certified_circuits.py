@@ -17,7 +17,7 @@ from bench.workloads.standard import Recipe
 
 from . import support
 from .test_care import count_alive, kill, restart
-from .test_following import coordinator_of, logs_of, most_resumed_from
+from .test_following import coordinator_of, logs_of, most_resumed_from, saved_step
 
 contract = partial(support.contract, threads=1, optimize=None)
 
@@ -104,10 +104,13 @@ def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
         for node in others:
             restart(node)
         support.eventually(lambda: job.status().plan.gang_size > 8)
+        # It must resume from a checkpoint of the new layout, not only from that of the old.
+        began = support.eventually(lambda: saved_step(job))
+        support.eventually(lambda: saved_step(job) > began)
         kill(coordinator_of(cluster, job))
         assert_certified(problem, job.result(2 * support.PATIENCE_SECONDS))
         assert "will begin anew" not in logs_of(cluster)
-        assert most_resumed_from(logs_of(cluster), job) > 0
+        assert most_resumed_from(logs_of(cluster), job) > began
 
 
 @pytest.mark.parametrize(("gate", "angles"), [("RZZ", 1), ("CX", 0), ("CU3", 3)])
