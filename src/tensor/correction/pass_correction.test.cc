@@ -93,7 +93,7 @@ class EqualSamples : public testing::TestWithParam<std::tuple<std::uint32_t, std
     return {std::sqrt(errors.mean), std::sqrt(errors.rms)};
   }
 
-  const Mode rows_{0, 1 << 16}, terms_{1, std::get<0>(GetParam())},
+  const Mode rows_{0, 1 << 17}, terms_{1, std::get<0>(GetParam())},
       columns_{2, std::get<1>(GetParam())};
   std::vector<Complex> input_ = std::vector<Complex>(volume({rows_, terms_})),
                        matrix_ = std::vector<Complex>(volume({columns_, terms_}));
@@ -114,7 +114,7 @@ TEST_P(EqualSamples, LoseTheirCommonErrorAndStayWithinTheirNoiseOnEachInstructio
       const Errors sampled = errors(worst / root_of_weight);
       // What is left is the noise of a mean of independent draws.
       EXPECT_LT(sampled.mean, 4 * sampled.rms / std::sqrt(rows_.size)) << root_of_weight;
-      EXPECT_LT(sampled.mean, plain.mean / 4) << root_of_weight;
+      EXPECT_LT(sampled.mean, plain.mean / 8) << root_of_weight;
       EXPECT_LT(sampled.rms, worst / root_of_weight);
     }
   }
