@@ -1,5 +1,6 @@
 """Every form of operator, on states and on circuits, against plain state vectors."""
 
+import collections
 import functools
 import itertools
 import re
@@ -88,6 +89,23 @@ def test_plaquettes_give_the_bonds_and_diagonals_of_a_wide_strip_for_fewer_flops
     assert found.stats.flops < 150 * norm.stats.flops
 
 
+def bonds_cut_by_a_sweep(network: harrow.Network, shape: tuple[int, int]) -> int:
+    """At most, if it takes two rows at a time, and each operator together with its sites."""
+    places = {f"k{x},{y}": (x, y) if shape[0] > shape[1] else (y, x) for x, y in np.ndindex(shape)}
+    inputs = network.structure.inputs
+    sites = [sorted({places[name] for _, name in labels if name in places}) for labels in inputs]
+    leaders = {site: own[0] for own in sites if len(own) > 1 for site in own}
+    groups: dict[tuple[int, int], set] = collections.defaultdict(set)
+    for own, labels in zip(sites, inputs, strict=True):
+        groups[leaders.get(own[0], own[0])] ^= set(labels)
+
+    def widest_cut(shift: int) -> int:
+        order = sorted(groups, key=lambda site: ((site[0] + shift) // 2, site[1], site[0]))
+        return max(map(len, itertools.accumulate(map(groups.get, order), set.symmetric_difference)))
+
+    return min(widest_cut(0), widest_cut(1))
+
+
 @pytest.mark.parametrize("shape", [(8, 20), (20, 8)])
 def test_diagonals_widen_a_strip_by_two_sites_whichever_way_it_lies(shape):
     """A cluster that refuses them is offered narrower jobs."""
@@ -108,6 +126,8 @@ def test_diagonals_widen_a_strip_by_two_sites_whichever_way_it_lies(shape):
     for network in networks:
         widths = (harrow.plan(network, seed=seed, **fixed).width for seed in range(40))
         assert any(width <= 2 * (8 + 1 + 2) for width in widths)
+        # A plan's width is that of one slice, so slices could make a wider network pass.
+        assert bonds_cut_by_a_sweep(network, shape) <= 2 * (8 + 1 + 2)
 
 
 @pytest.mark.parametrize("state", STATES)
