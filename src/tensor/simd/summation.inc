@@ -55,7 +55,13 @@ class Draws {
     next_ += static_cast<std::uint32_t>(dither.seed + first * kStep);
   }
 
-  HARROW_INLINE std::pair<V, V> next_two() {
+  // Not std::pair: its constructor lacks the kernel's instruction set, and under the sanitizers
+  // g++ 12 crashes on it.
+  struct Two {
+    V first, second;
+  };
+
+  HARROW_INLINE Two next_two() {
     const Words words = (next_ ^ (next_ >> 15)) * 0x85ebca6bu;
     next_ += static_cast<std::uint32_t>(kCount<Words> * kStep);
     constexpr std::make_index_sequence<kCount<Words>> kAll;
