@@ -5,6 +5,7 @@ import math
 import pickle
 import subprocess
 from fractions import Fraction
+from functools import partial
 
 import numpy as np
 import pytest
@@ -34,6 +35,41 @@ def log_z(spins: int):
 @pytest.fixture(params=["embedded", "cluster"])
 def where(request):
     return {"client": request.getfixturevalue("client")} if request.param == "cluster" else {}
+
+
+@pytest.fixture(params=["in doubles", "by default"])
+def assert_lost(request):
+    """For a number whose digits doubles lose. It raises in those, and is right by default."""
+
+    def assert_raises(use, exact):
+        with pytest.raises(harrow.Inexact) as alarm:
+            use()
+        assert alarm.value.cause == "cancellation"
+
+    def assert_restored(use, exact):
+        np.testing.assert_allclose(use(), np.array(exact, float), rtol=1e-10)
+
+    if request.param == "by default":
+        return assert_restored
+    request.getfixturevalue("in_doubles")
+    return assert_raises
+
+
+def fractions(array):
+    return np.vectorize(Fraction, [object])(array)
+
+
+def exact_sums(a, b):
+    return (fractions(a) * fractions(b)).sum(-1)
+
+
+def rotated(angles, qubits=1):
+    """A circuit, and its first qubit's exact state for the rounded matrices of those gates."""
+    circuit, state = qtn.Circuit(qubits, gate_contract=False), np.array([1, 0], object)
+    for angle in angles:
+        circuit.ry(angle, 0)
+        state = fractions(np.asarray(circuit.gates[-1].array).real) @ state
+    return circuit, state
 
 
 SWEEPS = [(1, {}), (1j, {}), (1, {"sliced_indices": ["T"]}), (-1, {"verify": False})]
@@ -105,40 +141,30 @@ def test_the_command_names_the_inexact_problems(tmp_path):
     assert run.returncode != 0 and summary["inexact"] and summary["problems"]["listed"] == [1, 3]
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_an_amplitude_that_cancels_raises_alone(where):
-    circuit = qtn.Circuit(2, gate_contract=False)
-    for angle in (0.7, 0.4, -1.1 + 1e-12):
-        circuit.ry(angle, 0)
+def test_an_amplitude_that_cancels_raises_alone(where, assert_lost):
+    circuit, exact = rotated((0.7, 0.4, -1.1 + 1e-12), qubits=2)
     found = harrow.amplitudes(circuit, ["01", "10", "00", "11"], **where)
     assert list(found[[0, 2, 3]].value) == pytest.approx([0, 1, 0])
-    for use in (lambda: found[1], lambda: found.value):
-        with pytest.raises(harrow.Inexact, match="cancellation"):
-            use()
+    assert_lost(lambda: found[1], exact[1])
+    assert_lost(lambda: found.value, [0, exact[1], exact[0], 0])
     assert abs(harrow.amplitudes(circuit, ["00", "10"], atol=1e-12, **where).value[1]) < 1e-12
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_a_forbidden_amplitude_is_a_zero_in_its_batch_but_has_no_logarithm():
-    circuit = qtn.Circuit(1, gate_contract=False)
-    for angle in (0.7, 0.4, -1.1):
-        circuit.ry(angle, 0)
+def test_a_forbidden_amplitude_is_a_zero_in_its_batch_but_has_no_logarithm(assert_lost):
+    circuit, exact = rotated((0.7, 0.4, -1.1))
     found = harrow.amplitudes(circuit, ["0", "1"])
     assert np.allclose(found.value, [1, 0]) and np.allclose((abs(found) ** 2).value, [1, 0])
-    for use in (lambda: found[1], found.log, lambda: np.log(abs(found) ** 2)):
-        with pytest.raises(harrow.Inexact):
-            use()
+    log = math.log(abs(exact[1]))
+    assert_lost(lambda: found[1], exact[1])
+    assert_lost(lambda: found.log().real[1], log)
+    assert_lost(lambda: np.log(abs(found) ** 2)[1], 2 * log)
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_so_is_one_that_the_rounded_angles_of_many_gates_allow():
-    circuit = qtn.Circuit(1, gate_contract=False)
-    for angle in (0.7, 0.4, -1.1) * 100:
-        circuit.ry(angle + 2**-52, 0)
+def test_so_is_one_that_the_rounded_angles_of_many_gates_allow(assert_lost):
+    circuit, exact = rotated(angle + 2**-52 for angle in (0.7, 0.4, -1.1) * 100)
     found = harrow.amplitudes(circuit, ["0", "1"])
     assert found.value == pytest.approx([1, 0], abs=1e-13) and abs(found.value[1]) > 1e-14
-    with pytest.raises(harrow.Inexact):
-        found[1]
+    assert_lost(lambda: found[1], exact[1])
 
 
 @pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="a known issue: see N1622")
@@ -151,30 +177,32 @@ def test_and_one_that_a_rougher_synthesis_allows():
 
 
 @pytest.mark.parametrize("left", [0, 1e-10])
-@pytest.mark.usefixtures("in_doubles")
-def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left):
+def test_a_zero_does_not_excuse_a_smaller_problem_that_is_no_zero(where, left, assert_lost):
     a, b = np.random.default_rng(0).normal(size=(2, 3, 6))
     for problem, value in (1, left), (2, 0):
         b[problem] -= a[problem] * (a[problem] @ b[problem] - value) / (a[problem] @ a[problem])
     a[1] *= 2.0**-20
     sums = harrow.contract([a, b], ["ti", "ti"], "t", **where)
     if left:
-        with pytest.raises(harrow.Inexact):
-            _ = sums.value
+        assert_lost(lambda: sums.value, exact_sums(a, b))
     else:
         assert sums.value == pytest.approx([a[0] @ b[0], 0, 0], abs=1e-14)
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_a_zero_that_a_weight_has_enlarged_is_withheld():
+def test_a_zero_that_a_weight_has_enlarged_is_withheld(assert_lost):
     rows = np.array([[1, 2, 3], [0.7, 0.4, -1.1]])
     z = harrow.contract([rows, np.full((2, 3), 0.3)], ["ti", "ti"], "t")
     for harmless in z * [1, 100], (z - [1.8, 0]) * [1, 2], z / z[0]:
         assert abs(harmless.value[1]) < 1e-13
-    for enlarged in z * [1, 1e16], np.array([1e-16, 1]) * z, z / [1, 1e-16]:
+    exact = exact_sums(rows, 0.3)
+    for way in (
+        lambda z: z * [1, 1e16],
+        lambda z: np.array([1e-16, 1]) * z,
+        lambda z: z / [1, 1e-16],
+    ):
+        enlarged = way(z)
         assert enlarged[0].value
-        with pytest.raises(harrow.Inexact):
-            _ = enlarged.value
+        assert_lost(partial(getattr, enlarged, "value"), way(exact))
 
 
 def batch_with_a_zero(terms=(0.7, 0.4, -1.1), **options):
@@ -219,10 +247,23 @@ def test_a_zero_is_withheld_however_it_was_enlarged(way, zero):
 
 
 @pytest.mark.parametrize("zero", ZEROS)
+@pytest.mark.parametrize("way", ENLARGEMENTS)
+def test_by_default_an_enlarged_zero_has_its_digits_or_is_withheld(way, zero):
+    exact = exact_sums([[1, 2, 3], ZEROS[zero].get("terms", (0.7, 0.4, -1.1))], 0.3)
+    enlarge, z = ENLARGEMENTS[way], batch_with_a_zero(**ZEROS[zero])
+    if exact[1] == 0:  # No arithmetic finds a digit of that.
+        with pytest.raises(harrow.Inexact, match="cancellation"):
+            _ = enlarge(z).value
+    else:
+        due = harrow.contract([exact.astype(float), np.ones(2)], ["t", "t"], "t")
+        np.testing.assert_allclose(enlarge(z).value, enlarge(due).value, 1e-10)
+
+
+@pytest.mark.parametrize("zero", ZEROS)
 @pytest.mark.parametrize("scale", [1, 1e-100, 1e100])
-@pytest.mark.usefixtures("in_doubles")
-def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(scale, zero):
-    z = batch_with_a_zero(**ZEROS[zero]) * scale
+@pytest.mark.parametrize("precision", ["double", None])
+def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(precision, scale, zero):
+    z = batch_with_a_zero(**ZEROS[zero], precision=precision) * scale
     masked, residual = z * [0, 1], z - z.value
     weights = [2, 1] if zero == "loose" else [1, 2]  # It is held to the error that it passed with.
     small = [residual, residual * weights, z.imag, masked + z * [1, 0] - z]
@@ -231,16 +272,23 @@ def test_arithmetic_that_enlarges_no_zero_raises_no_alarm(scale, zero):
         assert np.all(abs(one.value) < 1e-9 * scale)
     # These have lost the rest of their batch, so only a comparison can give them.
     alone = [masked, 3 * masked, masked.sum(), (z * np.eye(2)).sum(1) * [0, 1]]
+    alone.append(masked - masked._accepted().value)
     alone += [(abs(one) ** 2).sum() ** 0.5 for one in (masked, residual)]
     alone.append(abs(masked * masked.conj()) ** 0.5)
+    is_in_doubt = zero == "loose"
+    assert is_in_doubt == (z.error_estimate > 1e-9)
     for one in [*small, *alone]:
         assert np.all(abs(one._accepted().value) < 1e-9 * scale)
-        # The loose zero's own error is above 1e-9, so that comparison is in doubt.
-        assert np.all(abs(one) < (1e-6 if zero == "loose" else 1e-9) * scale)
-    if zero == "loose":
-        assert z.error_estimate > 1e-9
+        # A comparison within the error raises, and one just beyond it must not.
+        beyond_error = 1.01 * (abs(one._accepted().value).max() + 2**one._log2_error)
+        assert np.all(abs(one) < max(1e-9 * scale, is_in_doubt * beyond_error))
+    if is_in_doubt:
         with pytest.raises(harrow.Inexact):
             _ = abs(masked) < 1e-9 * scale
+    # What a mask has removed is exactly zero, whatever the error of the rest.
+    assert masked[0] < 1e-30 * scale and (masked < [1e-30 * scale, scale])[0]
+    if precision is None and not is_in_doubt:
+        assert (masked < 1e-30 * scale)[0]
     assert z.sum().value == pytest.approx(1.8 * scale, 1e-8) and (z**0).value.tolist() == [1, 1]
 
 
@@ -262,11 +310,9 @@ def test_a_density_matrix_with_weights_on_its_legs_has_its_zeros(size):
     assert np.allclose(rho, np.diag(weights**2))
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_a_small_problem_that_has_lost_some_digits_is_not_taken_for_zero():
+def test_a_small_problem_that_has_lost_some_digits_is_not_taken_for_zero(assert_lost):
     terms = np.array([[0.3, 0.4], [1e-30, -1e-30 + 1e-39]])
-    with pytest.raises(harrow.Inexact):
-        harrow.einsum("bi,bi->b", terms, np.ones((2, 2)))
+    assert_lost(lambda: harrow.einsum("bi,bi->b", terms, np.ones((2, 2))), exact_sums(terms, 1))
 
 
 def test_a_thousand_amplitudes_of_a_random_circuit_pass():
@@ -281,21 +327,21 @@ def test_a_thousand_amplitudes_of_a_random_circuit_pass():
     )
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_more_problems_than_a_page_holds_keep_their_places():
+def test_more_problems_than_a_page_holds_keep_their_places(assert_lost):
     rng = np.random.default_rng(1)
     left, right = rng.uniform(1, 2, (300, 3, 2)), -rng.uniform(1, 2, (300, 700, 2))
     left[[7, 250]] = 1
     right[7, 699] = right[250, 3] = [1 + 1e-13, -1]
     found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb", verify=True)
-    assert np.argwhere(found._inexact()[:, 0]).tolist() == [[7, 699], [250, 3]]
+    if found.precision == "double":
+        assert np.argwhere(found._inexact()[:, 0]).tolist() == [[7, 699], [250, 3]]
+    assert_lost(lambda: found[[7, 250], 0, [699, 3]], (1 + 1e-13) - 1)
     # Without a plan it sums those two more precisely.
     found = harrow.contract([left, right, np.ones(700)], ["axs", "abs", "b"], "axb")
     np.testing.assert_allclose(found.value[[7, 250], 0, [699, 3]], (1 + 1e-13) - 1, 1e-10)
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
+def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss(assert_lost):
     rows = np.random.default_rng(2).normal(size=(100_000, 2))
     rows[5] = [1 + 2e-7, -1]
     for verify in None, True:
@@ -305,18 +351,17 @@ def test_einsum_allows_for_chance_in_a_large_batch_but_not_for_a_loss():
     assert harrow.einsum("bi,bi->b", signs, np.ones((2, 2))).tolist() == [2, 0]
     rows = rows[:1000]
     rows[5] = [1 + 5e-8, -1]
-    with pytest.raises(harrow.Inexact):
-        harrow.einsum("bi,bi->b", rows, np.ones_like(rows))
+    assert_lost(lambda: harrow.einsum("bi,bi->b", rows, np.ones_like(rows)), exact_sums(rows, 1))
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_einsum_excuses_no_problem_of_the_usual_size():
+def test_einsum_excuses_no_problem_of_the_usual_size(assert_lost):
     rows = np.random.default_rng(3).uniform(1, 2, (100_000, 2))
     rows[0] = 1e8
     rows[5] = [1e8 / 3 + 3, -1e8 / 3]
-    with pytest.raises(harrow.Inexact):
-        harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7), verify=True)
-    exact = float(sum(map(Fraction, rows[5])) * Fraction(0.7))
+    exact = float(exact_sums(rows[5], 0.7))
+    assert_lost(
+        lambda: harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7), verify=True)[5], exact
+    )
     unplanned = harrow.einsum("bi,bi->b", rows, np.full_like(rows, 0.7))
     assert unplanned[5] == pytest.approx(exact, rel=1e-10)
 
@@ -336,8 +381,7 @@ def test_nor_does_a_huge_term_that_is_added_to_another_problem():
     np.testing.assert_allclose((z + np.array([1e100, 0])).log10(), [100, -300])
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_configurations_are_problems_also_if_one_tensor_has_all_sites():
+def test_configurations_are_problems_also_if_one_tensor_has_all_sites(assert_lost):
     states = np.ones((2, 2, 2))
     states[0, 0] = 0.3, -0.1 - 1e-13
     tensors = qtn.Tensor(states, ["k0", "k1", "b"], ["I0", "I1"]) & qtn.Tensor([0.1, 0.3], ["b"])
@@ -346,8 +390,7 @@ def test_configurations_are_problems_also_if_one_tensor_has_all_sites():
     )
     amplitudes = harrow.amplitudes(state, ["00", "01"])
     assert amplitudes[1].value == pytest.approx(0.4)
-    with pytest.raises(harrow.Inexact):
-        amplitudes[0]
+    assert_lost(lambda: amplitudes[0], exact_sums(states[0, 0], [0.1, 0.3]))
 
 
 def test_a_term_may_be_far_below_the_error_of_a_problem_that_cancelled():
@@ -415,19 +458,17 @@ def test_an_amplitude_that_underflows_is_not_taken_for_a_forbidden_one():
 
 
 @pytest.mark.parametrize("lost", [0, 1e-10])
-@pytest.mark.usefixtures("in_doubles")
-def test_no_inexact_problem_passes_however_many_there_are(where, lost):
+def test_no_inexact_problem_passes_however_many_there_are(where, lost, assert_lost):
     a, b = np.random.default_rng(0).uniform(1, 2, size=(2, 3000, 4))
     cancel = np.arange(3000) % 100 != 0
     b[cancel, 3] = -(a[:, :3] * b[:, :3]).sum(1)[cancel] / a[cancel, 3]
     a[-2], b[-1, 3] = 0, b[-1, 3] * (1 + lost)
     sums = harrow.contract([a, b], ["ti", "ti"], "t", **where)
     np.testing.assert_allclose(sums[::100].value, (a * b).sum(1)[::100], 1e-12)
-    with pytest.raises(harrow.Inexact):
-        sums[-1]
+    exact = exact_sums(a, b)
+    assert_lost(lambda: sums[-1], exact[-1])
     if lost:
-        with pytest.raises(harrow.Inexact):
-            _ = sums.value
+        assert_lost(lambda: sums.value[-1], exact[-1])
     else:
         np.testing.assert_allclose(sums.value, (a * b).sum(1), atol=1e-12)
 
@@ -438,14 +479,12 @@ def test_a_sweep_over_two_parameters_makes_the_same_job_in_every_process(output)
     assert list(problems_as_samples(network).structure.sample_index) == [output[0]]
 
 
-@pytest.mark.usefixtures("in_doubles")
-def test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry():
+def test_a_sweep_as_atol_allows_no_problem_more_than_its_own_entry(assert_lost):
     sizes = np.array([0.7, 1e40])
     norms = harrow.contract([sizes, np.ones(2)], ["t", "t"], "t")
     terms, thirds = np.array([[0.1, 0.2, -0.3 + 1e-12], [1, 1, 1]]), np.full(3, 1 / 3)
     sums = harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-25 * norms)
-    with pytest.raises(harrow.Inexact):
-        sums[0]
+    assert_lost(lambda: sums[0], Fraction(0.7) * exact_sums(terms[0], thirds))
     norms = norms[:, None] * np.array([1, 0])
     assert (
         harrow.contract([sizes, terms, thirds], ["t", "ti", "i"], "t", atol=1e-10 * norms)[0]
