@@ -32,6 +32,13 @@ def inexact(request):
     return results()[request.param]
 
 
+@pytest.mark.xfail(strict=True, reason="a known issue: numpy does not look for results in lists")
+def test_a_list_of_batches_gives_no_product_that_enlarges_their_zeros(zero):
+    weights = np.array([1, 1e20])
+    with pytest.raises(harrow.Inexact):
+        np.dot([zero, zero], weights)
+
+
 OF_ARRAYS = {
     "value": lambda z: z.value,
     "mantissa": lambda z: z.mantissa,
