@@ -45,7 +45,7 @@ double loudness(const Checks& checks, std::uint32_t run) {
 }
 
 void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32_t run,
-                  const LeafPlace& place) {
+                  const LeafPlace& place, GaugeWalk gauge) {
   const std::uint64_t seed = checks.seed_of(run);
   const std::span numbers(reinterpret_cast<double*>(values.data()), values.size() / sizeof(double));
   const double factor = place.scaled ? leaf_factor(seed, place.leaf) : 1;
@@ -58,14 +58,17 @@ void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32
       hang_detection::tick();
       const long double real = numbers[i] * phase.real() - numbers[i + 1] * phase.imag();
       const long double imag = numbers[i] * phase.imag() + numbers[i + 1] * phase.real();
-      numbers[i] = real * factor + real * (move * draws.next());
-      numbers[i + 1] = imag * factor + imag * (move * draws.next());
+      const double shift = factor * gauge.next();
+      numbers[i] = real * factor + real * (shift + move * draws.next());
+      numbers[i + 1] = imag * factor + imag * (shift + move * draws.next());
     }
     return;
   }
-  for (double& number : numbers) {
+  for (std::size_t i = 0; i < numbers.size();) {
     hang_detection::tick();
-    number *= factor + move * draws.next();
+    const double shift = factor * gauge.next();
+    numbers[i++] *= factor + (shift + move * draws.next());
+    if (place.is_complex) numbers[i++] *= factor + (shift + move * draws.next());
   }
 }
 

@@ -4,13 +4,14 @@
 // is later divided by all the factors. The network's value stays, but every intermediate number has
 // other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
-// no longer do.
+// no longer do. A gauge (gauge.h) gives equal numbers of one leaf other digits too.
 #pragma once
 
 #include <cstdint>
 #include <span>
 
 #include "base/element.h"
+#include "execute/accuracy/gauge.h"
 #include "plan/checks.h"
 
 namespace harrow {
@@ -22,6 +23,7 @@ struct LeafPlace {
   std::uint64_t block = 0;
   bool scaled = true;   // By the leaf's factor: see Load::scaled.
   bool turned = false;  // By the leaf's phase: see Checks::turned.
+  bool is_complex = false;
 };
 
 // The `seed` is that of the run: see Checks::seed_of().
@@ -34,6 +36,6 @@ double loudness(const Checks& checks, std::uint32_t run);
 
 // The values must be doubles, and far from overflowing.
 void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32_t run,
-                  const LeafPlace& place);
+                  const LeafPlace& place, GaugeWalk gauge = {});
 
 }  // namespace harrow

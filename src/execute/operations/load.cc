@@ -349,7 +349,9 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     Magnitude unscaled;
     if (underflowed) cover_underflow(context_.program.element, {&part, 1}, elements, unscaled);
     set_magnitude(part, elements, run,
-                  {load.leaf, slice_start.offset, block, load.scaled, context_.plan.checks.turned});
+                  {load.leaf, slice_start.offset, block, load.scaled, context_.plan.checks.turned,
+                   !is_real(context_.program.element)},
+                  gauge_of(load, run, slice, block));
     if (!summed.empty())
       note_rounding(part.magnitude, part.magnitude.rms, context_.program.element);
     part.magnitude.lost_log2 =
@@ -371,13 +373,24 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
   }
 }
 
+GaugeWalk Loader::gauge_of(const Load& load, std::uint32_t run, std::uint64_t slice,
+                           std::uint64_t block) {
+  if (!has_gauge(context_.plan, run)) return {};
+  if (!gauge_) gauge_.emplace(context_.plan);
+  return gauge_->walk(load, run, slice, block);
+}
+
 void Loader::set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
-                           const LeafPlace& place) const {
+                           const LeafPlace& place, GaugeWalk gauge) const {
   const ElementType type = context_.program.element;
   const std::span bytes(part.data, elements * size_of(type));
   part.magnitude = normalize(type, bytes);
   if (!is_perturbed(context_.plan.checks.runs[run])) return;
-  (is_wide(type) ? wide::perturb : perturb_leaf)(bytes, context_.plan.checks, run, place);
+  if (is_wide(type)) {
+    wide::perturb(bytes, context_.plan.checks, run, place);
+  } else {
+    perturb_leaf(bytes, context_.plan.checks, run, place, std::move(gauge));
+  }
   const Magnitude unperturbed = std::exchange(part.magnitude, normalize(type, bytes));
   part.magnitude.exp2 += unperturbed.exp2;
   part.magnitude.lost_log2 = std::max(part.magnitude.lost_log2, unperturbed.lost_log2);

@@ -2,6 +2,9 @@
 // values perturbed for the checks on rounding, alike on any gang.
 #pragma once
 
+#include <optional>
+
+#include "execute/accuracy/gauge.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/array_map.h"
 #include "execute/context.h"
@@ -23,12 +26,14 @@ class Loader {
 
  private:
   void read(const Load& load, const ArrayMap& map, std::uint64_t slice, std::uint32_t run);
-  void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run,
-                     const LeafPlace& place) const;
+  GaugeWalk gauge_of(const Load& load, std::uint32_t run, std::uint64_t slice, std::uint64_t block);
+  void set_magnitude(Part& part, std::uint64_t elements, std::uint32_t run, const LeafPlace& place,
+                     GaugeWalk gauge) const;
 
   Context& context_;
   SampleReader reader_;
   LeafCache cache_;
+  std::optional<Gauge> gauge_;  // From the first run that has one.
   std::uint32_t cached_run_ = 0;
   std::uint64_t sample_ = 0;
 };
