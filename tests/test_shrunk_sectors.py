@@ -127,23 +127,53 @@ def test_a_loud_run_does_not_vouch_for_a_check_that_repeated_the_answer() -> Non
             contract(twice_cancelled(seed))
 
 
-def test_such_a_loss_raises_in_one_problem_of_a_batch_too() -> None:
-    """In this shape, the first two columns share a block both with AVX2 and with AVX-512."""
-    legs, signs, loss = "abcdefg", np.ones(()), 2.0**-52
+def twice_cancelled_in_a_batch(seed: int, legs: str, columns: int) -> Problem:
+    """Problem 1 loses 1e-9 of its value in 2^legs rows, which the running estimate does not see."""
+    signs, loss = np.ones(()), 2.0 ** (len(legs) - 59)
     for _ in legs:
         signs = np.multiply.outer(signs, [1, -1, 0])
-    matrix, difference = np.ones((3, 16)), np.zeros((2, 16))
+    matrix, difference = np.ones((3, columns)), np.zeros((2, columns))
     matrix[1, 1], matrix[2, 1:], difference[:, :2] = -1, 0, [1, -1]
     ends = [(np.array([1.0, -1, 1]), (leg,)) for leg in legs]
+    rows = np.zeros((2, *signs.shape, 3))
+    rows[1, ..., 0] = abs(signs) * (1 + np.random.default_rng(seed).random())
+    rows[1, ..., 1] = 2.0**-60 * signs
+    rows.reshape(2, -1)[:, -1] = 1, 1e9 * loss
+    tensors = [(rows, ("t", *legs, "k")), (matrix, ("k", "n")), *ends, (difference, ("t", "n"))]
+    return replace(unsolved(tensors, ("t",)), ssa_path=sweep_path(len(tensors)))
+
+
+def test_such_a_loss_raises_in_one_problem_of_a_batch_too() -> None:
+    """In this shape, the first two columns share a block both with AVX2 and with AVX-512."""
     for seed in range(60):
-        rows = np.zeros((2, *signs.shape, 3))
-        rows[1, ..., 0] = abs(signs) * (1 + np.random.default_rng(seed).random())
-        rows[1, ..., 1] = 2.0**-60 * signs
-        rows.reshape(2, -1)[:, -1] = 1, 1e9 * loss
-        tensors = [(rows, ("t", *legs, "k")), (matrix, ("k", "n")), *ends, (difference, ("t", "n"))]
-        problem = replace(unsolved(tensors, ("t",)), ssa_path=sweep_path(len(tensors)))
         with pytest.raises(harrow.Inexact):
-            contract(problem)[1]
+            contract(twice_cancelled_in_a_batch(seed, "abcdefg", 16))[1]
+
+
+@pytest.mark.parametrize("factor", [1, 1j])
+def test_the_noise_of_two_equal_columns_does_not_cancel_over_a_few_rows(factor: complex) -> None:
+    """Without a gauge, it is whole last places that add up to zero in 1 or 2 checks of 100."""
+    for seed in range(500):
+        problem = twice_cancelled_in_a_batch(seed, "abc", 16)
+        with pytest.raises(harrow.Inexact):
+            contract(replace(problem, arrays=[factor * problem.arrays[0], *problem.arrays[1:]]))[1]
+
+
+@pytest.mark.parametrize("factor", [1, 1j])
+@pytest.mark.parametrize(
+    "options", [{}, {"sliced_indices": ["i", "k"]}, {"min_slices": 6}, {"gang_size": 3}], ids=str
+)
+def test_the_gauge_of_a_check_changes_no_term(
+    client: harrow.Client, factor: complex, options: dict[str, Any]
+) -> None:
+    """With an index on three tensors, a diagonal, a lone index, padding and an open index."""
+    rng = np.random.default_rng(0)
+    sizes = {"i": 6, "j": 67, "k": 3, "l": 2, "m": 64, "n": 48, "o": 5}
+    inputs = ["ijmn", "ikko", "ijl", "kmno"]
+    arrays = [factor * (rng.random([sizes[i] for i in axes]) - 0.2) for axes in inputs]
+    where = {"client": client} if "gang_size" in options else {}
+    result = harrow.contract(arrays, inputs, "o", verify=True, **where, **options)
+    assert result.stats.runs == 2 and result.error_estimate < 1e-11
 
 
 def test_a_steep_gauge_takes_one_further_run_and_raises_nothing() -> None:

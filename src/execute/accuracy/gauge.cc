@@ -1,12 +1,24 @@
 #include "execute/accuracy/gauge.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
-#include "execute/accuracy/tunables.h"
 #include "tensor/dither.h"
 
 namespace harrow {
+
+// By square roots, which have the same bits on every machine.
+const std::array<long double, GaugeWalk::kGaugeLevels> GaugeWalk::kPowers = [] {
+  std::array<long double, kGaugeLevels> powers{1};
+  long double root = 2;
+  for (int step = kGaugeLevels / 2; step > 0; step /= 2) {
+    root = std::sqrt(root);
+    for (int level = 0; level < kGaugeLevels; level += 2 * step)
+      powers[level + step] = powers[level] * root;
+  }
+  return powers;
+}();
 
 bool has_gauge(const Plan& plan, std::uint32_t run) {
   const Program& program = plan.program;
@@ -31,40 +43,47 @@ Gauge::Gauge(const Plan& plan) : plan_(plan) {
   ends_.erase(std::ranges::unique(ends_).begin(), ends_.end());
 }
 
-// Each end adds its own draw, and takes away that of the next end.
-std::int64_t Gauge::slope(std::uint32_t leaf, Mode mode, std::uint64_t seed) const {
-  const ModeOrigin& origin = plan_.program.origins[mode.id];
-  const auto own = std::ranges::lower_bound(ends_, std::pair(origin.index, leaf));
-  if (own == ends_.end() || *own != std::pair(origin.index, leaf)) return 0;
-  auto next = own + 1;
-  if (next == ends_.end() || next->first != origin.index)
-    next = std::ranges::lower_bound(ends_, std::pair(origin.index, std::uint32_t{0}));
-
-  constexpr auto kMostUnits = static_cast<std::uint64_t>(kMostGauge / GaugeWalk::kUnit);
-  const std::uint64_t choices = divide_up(kMostUnits, plan_.network.sizes[origin.index]);
-  const Dither of_bond = Dither{.seed = seed}.at(origin.index);
-  const auto draw = [&](std::uint32_t end) {
-    return static_cast<std::int64_t>(of_bond.at(end).seed % choices);
-  };
-  return (draw(leaf) - draw(next->second)) * static_cast<std::int64_t>(origin.stride);
+std::uint32_t Gauge::next_end(IndexId index, std::uint32_t leaf) const {
+  auto end = std::ranges::lower_bound(ends_, std::pair(index, leaf));
+  if (end == ends_.end() || *end != std::pair(index, leaf)) return leaf;
+  ++end;
+  if (end == ends_.end() || end->first != index)
+    end = std::ranges::lower_bound(ends_, std::pair(index, std::uint32_t{0}));
+  return end->second;
 }
 
 GaugeWalk Gauge::walk(const Load& load, std::uint32_t run, std::uint64_t slice,
                       std::uint64_t block) const {
-  const std::uint64_t seed = plan_.checks.seed_of(run);
-  const auto exponent_of = [&](const Modes& modes, std::uint64_t number) {
-    std::int64_t exponent = 0;
+  const Program& program = plan_.program;
+  const Dither of_run{.seed = plan_.checks.seed_of(run)};
+  GaugeWalk walk;
+  const auto bond_of = [&](IndexId index) {
+    const auto found = std::ranges::find(walk.bonds_, index, &GaugeWalk::Bond::index);
+    const auto place = static_cast<std::size_t>(found - walk.bonds_.begin());
+    if (place == walk.bonds_.size()) {
+      const Dither of_bond = of_run.at(index);
+      walk.bonds_.push_back(
+          {index, of_bond.at(load.leaf).seed, of_bond.at(next_end(index, load.leaf)).seed});
+    }
+    return place;
+  };
+  const auto fix_digits = [&](const Modes& modes, std::uint64_t number) {
     for (const Mode mode : modes | std::views::reverse) {
-      exponent += slope(load.leaf, mode, seed) * static_cast<std::int64_t>(number % mode.size);
+      const auto [index, stride] = program.origins[mode.id];
+      if (next_end(index, load.leaf) != load.leaf) {
+        const std::size_t bond = bond_of(index);
+        walk.move(walk.bonds_[bond], number % mode.size * stride);
+      }
       number /= mode.size;
     }
-    return exponent;
   };
-  const Value& value = plan_.program.values[load.result];
-  GaugeWalk walk;
-  walk.exponent_ = exponent_of(plan_.program.sliced, slice) + exponent_of(value.block_modes, block);
-  for (const Mode mode : value.modes | std::views::reverse)
-    walk.axes_.push_back({.slope = slope(load.leaf, mode, seed), .size = mode.size});
+  const Value& value = program.values[load.result];
+  fix_digits(program.sliced, slice);
+  fix_digits(value.block_modes, block);
+  for (const Mode mode : value.modes | std::views::reverse) {
+    const auto [index, stride] = program.origins[mode.id];
+    walk.axes_.push_back({.bond = bond_of(index), .stride = stride, .size = mode.size});
+  }
   return walk;
 }
 

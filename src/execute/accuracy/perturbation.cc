@@ -56,19 +56,26 @@ void perturb_leaf(std::span<std::byte> values, const Checks& checks, std::uint32
     const std::complex<long double> phase = leaf_phase(seed, place.leaf);
     for (std::size_t i = 0; i < numbers.size(); i += 2) {
       hang_detection::tick();
-      const long double real = numbers[i] * phase.real() - numbers[i + 1] * phase.imag();
-      const long double imag = numbers[i] * phase.imag() + numbers[i + 1] * phase.real();
-      const double shift = factor * gauge.next();
-      numbers[i] = real * factor + real * (shift + move * draws.next());
-      numbers[i + 1] = imag * factor + imag * (shift + move * draws.next());
+      const long double own = gauge.next();
+      const long double real = own * (numbers[i] * phase.real() - numbers[i + 1] * phase.imag());
+      const long double imag = own * (numbers[i] * phase.imag() + numbers[i + 1] * phase.real());
+      numbers[i] = real * factor + real * (move * draws.next());
+      numbers[i + 1] = imag * factor + imag * (move * draws.next());
+    }
+    return;
+  }
+  if (gauge.empty()) {
+    for (double& number : numbers) {
+      hang_detection::tick();
+      number *= factor + move * draws.next();
     }
     return;
   }
   for (std::size_t i = 0; i < numbers.size();) {
     hang_detection::tick();
-    const double shift = factor * gauge.next();
-    numbers[i++] *= factor + (shift + move * draws.next());
-    if (place.is_complex) numbers[i++] *= factor + (shift + move * draws.next());
+    const long double own = gauge.next();
+    numbers[i++] *= own * (factor + move * draws.next());
+    if (place.is_complex) numbers[i++] *= own * (factor + move * draws.next());
   }
 }
 

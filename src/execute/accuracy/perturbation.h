@@ -4,7 +4,7 @@
 // is later divided by all the factors. The network's value stays, but every intermediate number has
 // other digits, and so every rounding is drawn afresh, also between tensors that were equal. Each
 // number is moved by a few units in its last place besides, so that terms which cancelled exactly
-// no longer do. A gauge (gauge.h) gives equal numbers of one leaf other digits too.
+// no longer do. A gauge (gauge.h) gives equal numbers of one leaf other sizes too.
 #pragma once
 
 #include <cstdint>

@@ -12,9 +12,9 @@ namespace harrow {
 // the last place. Less would leave too many as they were, and more would overstate the error.
 inline constexpr double kPerturbation = 0x1p-52;
 
-// The gauge of one bond changes a number by up to this share of itself. That is 2^28 last places,
-// and the third power of 64 times as much, which the gauge neglects, is still below one.
-inline constexpr double kMostGauge = 0x1p-24;
+// A bond's gauge has 2^9 levels to an octave, and draws among 2^7. So it changes a number by 7%,
+// and at most by 19%. Much less would leave the noise of equal columns nearly on one grid.
+inline constexpr int kGaugeLevelsLog2 = 9, kGaugeDrawBits = 7;
 
 // After n perturbed runs, the error is taken to be kMargins[n - 1] times the root mean square of
 // their distances from the answer. That is too low with a chance of at most 0.5 / margin^n: 1 in
