@@ -3,9 +3,12 @@
 from dataclasses import replace
 from functools import partial
 from itertools import product
+from typing import Any
 
 import numpy as np
 import pytest
+import quimb.tensor as qtn
+from qiskit import QuantumCircuit
 
 import harrow
 from bench.accuracy.proved_norms import FAMILIES, trial
@@ -13,6 +16,9 @@ from bench.workloads.lattice import Lattice
 from bench.workloads.physical.night import physical_job
 from bench.workloads.problem import Problem
 from bench.workloads.standard import Recipe
+from harrow.circuits.formats import as_circuit
+from harrow.circuits.state import exact_state
+from harrow.network import Network
 
 from . import support
 from .test_first_voters import cut_power, running
@@ -58,6 +64,33 @@ def test_no_proof_replaces_the_second_run_of_a_job_that_asks_for_it() -> None:
     problem = physical_job("ground-d2-honeycomb", small=True)
     assert_proved(problem, contract(problem))
     assert contract(problem, verify=True).assurance == "measured"
+
+
+@pytest.mark.usefixtures("eager")
+def test_an_observable_is_proved_for_the_tensors_as_given(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The proof covers no rounding of entries, so the client must send the state's own."""
+    state, sent = qtn.PEPS.rand(3, 3, 2, dtype=complex, seed=1), []
+
+    def noting(network: Network, **options: Any) -> harrow.Result:
+        sent.extend(array.tobytes() for array in network.arrays + network.factors)
+        return harrow.contract(network, **options)
+
+    monkeypatch.setattr("harrow.observables.jobs.contract", noting)
+    result = harrow.expectations(state, {(1, 1): "Z"})
+    assert (result.assurance, result.stats.runs) == ("bounded", 1)
+    assert sent == [one.tobytes() for ket in state.arrays for one in (ket, ket.conj())]
+
+
+@pytest.mark.usefixtures("eager")
+def test_a_norm_of_gates_that_were_rounded_is_measured() -> None:
+    """The engine knows those by the labels that a circuit's state has."""
+    circuit = QuantumCircuit(2)
+    circuit.rx(0.3, [0, 1])
+    circuit.rxx(0.3, 0, 1)
+    label = exact_state(as_circuit(circuit)).inner_inds()[0]
+    state = qtn.PEPS.rand(3, 3, 2, dtype=complex, seed=1)
+    state.reindex_({state.bond((0, 0), (0, 1)): label})
+    assert harrow.expectations(state, {(1, 1): "Z"}).assurance == "measured"
 
 
 @pytest.mark.usefixtures("eager")

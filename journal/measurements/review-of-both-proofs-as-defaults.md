@@ -60,5 +60,7 @@ After the fixes, one norm stopped at an internal check, and one circuit had not 
 ## What is left
 
 - A fault in the head's rounding, or just after it, meets only the usual audit with 512 times its slack, which is about 3e-11 of the tensor's norm. The largest such error that was seen was 5e-13.
-- A norm's bound is for the tensors as they were submitted. Unlike a certificate, it is given also where the client has rounded them, as in `harrow.expectations`. No bound came within a factor of 4 of its error, but no theorem covers those roundings.
+- A norm's bound is for the tensors as they were submitted, and no bound came within a factor of 4 of its error. Unlike a certificate, it is given also for a network that is marked `doubles_only`, as are all those of `harrow.expectations`.
+  That is sound for a quimb state: the client only copies, conjugates and selects its entries, and a power of ten becomes a scalar, with which no proof was given. Only a circuit's gates are rounded, and a norm with their labels now gets no proof.
+  None of 36 small circuits had got one before. Refusing the proof for every such mark was simpler, but would have cost exact states a second run for nothing.
 - Z42: a job that had stopped to take 18 nodes, of which 2 then left, stood still for the whole 120 s of `kLongestStopToGrow`. Its request kept the old size, which the planner refuses. It was seen once, and has since been [fixed](../bugs/Z42-stood-still-for-nodes-that-had-left.md).

@@ -20,17 +20,18 @@ bool can_run_wide(const Planning& planning) {
          planning.profile_for(1).embedded;
 }
 
-// A network file that was saved by format 8 or before does not mark a circuit whose gates were
-// rounded. Its labels, such as "wire 12", are all that shows it.
+}  // namespace
+
+// A label such as "wire 12" shows it, or "('ket', 'wire 12')" in a layer of the circuit's norm.
+// Network files that were saved by format 8 or before have no other mark.
 bool may_be_of_rounded_gates(const Network& network) {
   constexpr std::string_view kWord = "wire ";
   return std::ranges::any_of(network.labels, [&](const std::string& label) {
-    return label.starts_with(kWord) &&
-           label.find_first_not_of("0123456789", kWord.size()) == std::string::npos;
+    return label.starts_with("('ket', 'wire ") ||
+           (label.starts_with(kWord) &&
+            label.find_first_not_of("0123456789", kWord.size()) == std::string::npos);
   });
 }
-
-}  // namespace
 
 bool may_have_rounded_entries(const Network& network, const Submission& submission) {
   return network.doubles_only || submission.may_hide_rounding || may_be_of_rounded_gates(network);

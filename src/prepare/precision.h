@@ -6,6 +6,9 @@
 
 namespace harrow {
 
+// Whether it is made of a circuit whose gates' matrices Harrow has computed, and rounded.
+bool may_be_of_rounded_gates(const Network& network);
+
 // Whether the caller's exact entries may be others, which were rounded to these.
 bool may_have_rounded_entries(const Network& network, const Submission& submission);
 

@@ -7,6 +7,7 @@
 #include "execute/accuracy/problems.h"
 #include "network/norms/real_leaves.h"
 #include "network/norms/small_tensor.h"
+#include "prepare/precision.h"
 #include "prepare/tunables.h"
 #include "proof/norm_bound.h"
 
@@ -140,6 +141,8 @@ std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const Lea
       !find_problem_axes(network).empty()) {
     return std::nullopt;
   }
+  // The theorem is about the entries as given. A check also measures what their rounding does.
+  if (may_be_of_rounded_gates(network)) return std::nullopt;
   const Bytes memory = memory_of_proof(planning);
   LeafReader leaves(leaf_file);
   auto merged = norms::merged_form(network, leaves, norms::Purpose::kValue, memory);
