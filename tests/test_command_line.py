@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -168,6 +169,12 @@ def test_a_list_of_addresses_may_have_spaces_and_stray_commas(cluster, monkeypat
             assert len(client.nodes()) == 13
     with pytest.raises(harrow.Refused, match="names no node"):
         harrow.connect(",")
+
+
+def test_a_token_may_be_given_as_its_file_holds_it(cluster):
+    text = Path(cluster.layout["token_file"]).read_text().strip() + "\n"
+    with harrow.connect(cluster.addresses, text) as client:
+        assert len(client.nodes()) == len(cluster.addresses)
 
 
 def test_a_local_cluster_ends_with_a_process_that_removed_its_folder(tmp_path):
