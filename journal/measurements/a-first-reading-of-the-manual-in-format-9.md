@@ -28,8 +28,8 @@ The code was opened only afterwards, to mend the sentences. The machine was busy
 With a user's token, the client tried node after node for its whole patience, and then raised `Unavailable` with the whole token in the message. With the administrator's token, it said that the token was not valid.
 The client now strips the token, as it already did for `HARROW_TOKEN_FILE`. The test is `test_a_token_may_be_given_as_its_file_holds_it`, which failed before.
 
-**A wide count is formatted and compared as a double.** For the manual's own count, 792070839848372253127, `f"{count:.0f}"` gives 792070839848372273150, and `count == 792070839848372253128` is true. `round`, `int` and `as_fraction` are exact.
-The page named only `.value`, `.log()` and arithmetic as losing the digits. It now names these two as well, and says to take `round` first. The code is unchanged.
+**A wide count was formatted and compared as a double.** For the manual's own count, 792070839848372253127, `f"{count:.0f}"` gave 792070839848372273150, and `count == 792070839848372253128` was true. `round` and `int` were exact.
+The page named only `.value`, `.log()` and arithmetic as losing the digits. The cure belongs in the code, so the page gives no warning.
 
 ## The sentences
 
