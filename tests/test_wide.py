@@ -149,6 +149,18 @@ def test_counts_are_exact_up_to_1e24():
         round(contract(dimers(16), precision="wide"))
 
 
+def test_a_wide_count_is_compared_and_printed_with_all_its_digits():
+    lucas, ring = 792070839848372253127, [(k, (k + 1) % 100) for k in range(100)]
+    matrices = [np.array([[1, 1], [1, 0]])] * 100
+    count = harrow.contract(matrices, ring, precision="wide")
+    assert count == lucas and count != lucas + 1 and lucas - 1 < count < Fraction(2 * lucas + 1, 2)
+    assert count == float(lucas) and count == count
+    assert (f"{count:.0f}", f"{count:.3e}") == (str(lucas), "7.921e+20")
+    both = harrow.contract([*matrices, np.array([1, -2j])], [*ring, ["n"]], ["n"], precision="wide")
+    assert f"{both:.0f}" == f"[{lucas}, {-2 * lucas}j]"
+    assert list(both == lucas) == [True, False] and not any(both == lucas + 1)
+
+
 def test_an_exact_zero_gets_one_wide_attempt_and_then_asks_for_an_atol():
     network = [np.array([0.1, 0.3]), np.array([0.3, -0.1])], ["i", "i"], ""
     with pytest.raises(harrow.Inexact, match=r"`atol`.*wide arithmetic") as alarm:

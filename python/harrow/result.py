@@ -345,7 +345,19 @@ class Result(Numbers):
         ours = self._operand()
         if ours.doubts or theirs.doubts:
             (self - other)._require_signs()
-        return arithmetic.signs_of_difference(ours, theirs)
+        signs = arithmetic.signs_of_difference(ours, theirs)
+        return self._signs_by_all_digits(other, signs) if np.any(signs.real == 0) else signs
+
+    def _signs_by_all_digits(self, other: Any, signs: Any) -> Any:
+        """Low parts decide a tie with a whole number, a fraction or a single wide result."""
+        if isinstance(other, Result) and other._low_parts and not other.shape:
+            other = other._low_parts.real_fractions()
+        elif isinstance(other, numbers.Integral):
+            other = int(other)
+        if not self._low_parts or not isinstance(other, int | Fraction):
+            return signs
+        exact = np.asarray(self._low_parts.real_fractions() - other)
+        return np.asarray((exact > 0) * 1.0 - (exact < 0) + 1j * signs.imag)
 
     # numpy.
 

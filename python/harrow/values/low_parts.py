@@ -24,6 +24,9 @@ class LowParts:
         high, low = np.asarray(select(self.high)), np.asarray(select(self.low))
         return replace(self, high=high, low=low, error_estimate=None)
 
+    def real_fractions(self) -> Any:
+        return fractions_of(self.high.real, self.low.real, self.exp2)
+
 
 def fractions_of(high: Any, low: Any, exp2: Any) -> Any:
     """`(high + low) * 2**exp2` of real numbers, exactly. It is an array only if they have axes."""

@@ -322,4 +322,4 @@ class Numbers:
         return self._text(spec or _DEFAULT_FORMAT)
 
     def _text(self, spec: str, prefix: str = "") -> str:
-        return array_text(self.shape, self._entries, self._withheld, spec, prefix)
+        return array_text(self.shape, self._entries, self._withheld, spec, prefix, self._low_parts)
