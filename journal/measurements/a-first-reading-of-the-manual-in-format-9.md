@@ -29,7 +29,7 @@ With a user's token, the client tried node after node for its whole patience, an
 The client now strips the token, as it already did for `HARROW_TOKEN_FILE`. The test is `test_a_token_may_be_given_as_its_file_holds_it`, which failed before.
 
 **A wide count was formatted and compared as a double.** For the manual's own count, 792070839848372253127, `f"{count:.0f}"` gave 792070839848372273150, and `count == 792070839848372253128` was true. `round` and `int` were exact.
-The page named only `.value`, `.log()` and arithmetic as losing the digits. The cure belongs in the code, so the page gives no warning.
+The page named only `.value`, `.log()` and arithmetic as losing the digits. Both now use the low parts (`test_a_wide_count_is_compared_and_printed_with_all_its_digits`).
 
 ## The sentences
 
@@ -54,11 +54,11 @@ The page named only `.value`, `.log()` and arithmetic as losing the digits. The 
 | command line | *Ledger*, *voter*, *etcd*, *steps* and *slices* came before any explanation, on the page or in the command's output. | Explained. |
 | command line | It did not say what happens at a quota, or how to act as a user on a local cluster. | Added. |
 | backup | *Ledger* was unexplained, and the page did not say how to name the new cluster. | Added. |
-| README | *Node*, *a night* and *format 7* are used unexplained, and "it is 1.6 to 2.3 times as fast" seems to be about the chart. | Not changed with this entry. |
+| README | *Node*, *a night* and *format 7* are used unexplained, and "it is 1.6 to 2.3 times as fast" seems to be about the chart. | Mended. |
 
 ## Messages that did not say what to do
 
-These are unchanged. The other refusals said what was wrong, and most gave the cure.
+Those of `harrow up`, `sample`, `amplitude`, `powers` and "Sz" now say it, and the others are unchanged. The other refusals said what was wrong, and most gave the cure.
 
 | after | the message |
 |---|---|

@@ -256,7 +256,7 @@ def _deep_labels(network: Any, labels: Container[str]) -> list[str]:
 
 def _read_bits(bits: Bits, qubits: int) -> tuple[dict[str, int], list[str]]:
     """The values of the fixed qubits by their labels, and the labels of the open ones."""
-    if isinstance(bits, Mapping | Set):
+    if isinstance(bits, Mapping | Set | int):
         raise Refused(f"give the bits in the order of the qubits, not as {bits!r:.80}")
     values = [str(int(bit) if isinstance(bit, bool | np.bool_) else bit) for bit in bits]
     if len(values) != qubits or not set(values) <= {"0", "1", _OPEN}:

@@ -65,6 +65,8 @@ def sample(
     """
     if operator.index(n) < 0:
         raise Refused(f"cannot draw {n} samples")
+    if isinstance(seed, Client):
+        raise TypeError("the third argument of `sample` is the seed; write `client=client`")
     if not is_state(state):
         refuse_basis(basis)
         circuit, columns = _measured_part(as_circuit(state))

@@ -136,7 +136,11 @@ def _read_term(
     if not _is_product(operator, sites):
         return _one_matrix(operator, sites, dimensions, what)
     if len(operator) != len(sites):
-        raise Refused(f"{what} has {len(operator)} factors for {len(sites)} sites")
+        letters = '; in a string each letter is one Pauli matrix, as in "XZ"'
+        raise Refused(
+            f"{what} has {len(operator)} factors for {len(sites)} sites"
+            + (letters if isinstance(operator, str) else "")
+        )
     given = list(zip(sites, operator, strict=True))
     acting = [
         (site, one) for site, one in given if not (isinstance(one, str) and one in ("I", "i"))

@@ -52,6 +52,8 @@ class Transfer:
         """
         options["client"] = client
         check_job_keywords("powers", options)
+        if isinstance(lengths, int):
+            raise TypeError(f"`lengths` is a list, such as [{lengths}] or range({lengths + 1})")
         counts = [as_count(length, "a length") for length in lengths]
         sweep = self.sweep(first, last, sorted(counts))
         is_part = client is not None and counts != sorted(counts)  # Its job has another order.

@@ -81,7 +81,7 @@ void ClusterFolder::add_authority(nlohmann::json& description) const {
 
 nlohmann::json ClusterFolder::read_description() const {
   if (!holds_cluster()) {
-    throw Refused("there is no cluster in {}; `harrow up` starts one", folder_.string());
+    throw Refused("there is no cluster in {}; `harrow up --nodes 5` starts one", folder_.string());
   }
   auto description = nlohmann::json::parse(read_file(description_file()));
   const Path made_in = Path(description.at("token_file").get<std::string>()).parent_path();
