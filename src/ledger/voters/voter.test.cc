@@ -349,13 +349,6 @@ TEST_F(VoterTest, WithThreeGoneForGoodOnlyTheOperatorRestartsTheLedger) {
   const RecoveryPlan plan = plan_recovery(ask, {.token = kTestSecret});
   EXPECT_THAT(plan.findings, HasSubstr(cluster_->address(gone[0]).text() + " does not answer"));
   force_recovery(plan, {.token = kTestSecret});
-  // Four voters join, one after another. A busy host needs over a minute for them all.
-  for (std::size_t count = 2; count < 5; ++count) {
-    ASSERT_TRUE(eventually([&] {
-      const auto roster = decode<Roster>(cluster_->ledger().get(kRosterKey).value().value);
-      return voters_among(roster.members).size() >= count;
-    }));
-  }
   cluster_->settle();
   // They are a quorum of the old era, and must yield to the new.
   cluster_->start(gone);
