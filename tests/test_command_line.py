@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 import harrow
+from harrow.command import find_program
 from harrow.network import as_network
 
 from .support import PATIENCE_SECONDS, eventually, processes_naming, run_command, strip
@@ -114,6 +115,12 @@ def test_a_failure_is_one_sentence_and_an_exit_code(cluster, problem, tmp_path):
         assert done.returncode == code, sentence
         assert sentence.startswith("harrow: ")
         assert word in sentence
+
+
+def test_a_failure_keeps_its_exit_code_if_its_sentence_cannot_be_written(tmp_path: Path) -> None:
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([find_program(), "run", tmp_path / "absent.npz"], stderr=full)
+    assert done.returncode == 2
 
 
 def test_down_leaves_nothing_behind_not_even_a_paused_node(tmp_path):

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <system_error>
 
 #include "base/error.h"
 #include "base/machine/machine.h"
@@ -28,6 +29,14 @@ void require_output_written() {
   }
 }
 
+void report(const std::exception& error) {
+  try {
+    print_failure(error.what());
+  } catch (const std::system_error&) {
+    return;  // The standard error is full or closed. The exit code still tells.
+  }
+}
+
 ExitCode run_and_report(int count, char** words) {
   try {
     prepare_process();
@@ -35,13 +44,13 @@ ExitCode run_and_report(int count, char** words) {
     require_output_written();
     return code;
   } catch (const Refused& error) {
-    print_failure(error.what());
+    report(error);
     return ExitCode::kRefused;
   } catch (const Unavailable& error) {
-    print_failure(error.what());
+    report(error);
     return ExitCode::kUnavailable;
   } catch (const std::exception& error) {
-    print_failure(error.what());
+    report(error);
     return std::ferror(stdout) ? ExitCode::kUnavailable : ExitCode::kFailure;
   }
 }
