@@ -104,3 +104,11 @@ def test_samples_whose_leaves_lost_their_small_entries_are_computed_again(
     for sample in COLD_SAMPLES:
         with contextlib.suppress(harrow.Inexact):
             assert abs(results[sample].log() - LOG_OF_COLD_SAMPLE) < 1e-10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see N1430")
+def test_a_wrong_result_that_older_nodes_have_reported_is_withdrawn(restored: Restored) -> None:
+    client, values = restored
+    job = client.job("ended")
+    with contextlib.suppress(harrow.HarrowError):
+        assert_agrees(job.result(PATIENCE_SECONDS), values["imaginary weight"])
