@@ -20,6 +20,8 @@ from .namespaces import run
 SIZE = "2g"
 PAGE_BYTES = 4096
 BALLAST = ".ballast"
+# A copy fails if a running node removes a file meanwhile.
+COPY_TRIES = 3
 # A write-ahead log is mostly room set aside. Damage beyond this would seldom touch a record.
 DAMAGED_PREFIX_BYTES = 1 << 20
 # mount would repeat the options that it finds, and in a user namespace their uid means nothing.
@@ -46,8 +48,14 @@ class Disk:
 
     def remember(self) -> None:
         """Keeps what `roll_back` will bring back."""
-        shutil.rmtree(self._old_copy, ignore_errors=True)
-        run("cp", "-a", "--sparse=always", self.data, self._old_copy)
+        for tries_left in reversed(range(COPY_TRIES)):
+            shutil.rmtree(self._old_copy, ignore_errors=True)
+            try:
+                run("cp", "-a", "--sparse=always", self.data, self._old_copy)
+                return
+            except subprocess.CalledProcessError:
+                if not tries_left:
+                    raise
 
     def put_back_copy(self) -> None:
         self.wipe()
