@@ -11,23 +11,34 @@ import resource
 import sys
 from dataclasses import replace
 
-import numpy as np
-
 from ..driver import TOLERANCE
-from ..workloads.circuit import circuit_amplitude
-from ..workloads.standard import Shape, standard_workload
+from ..workloads.circuit import Grid
+from ..workloads.physical.circuits import Evolution
+from ..workloads.physical.night import SHAPES, physical_night
+from ..workloads.standard import Recipe, made_plain, only, standard_workload
 from . import pairwise, state_vector
-from .formulation import formulate
+from .formulation import formulate, in_order
 
 CONTRACTORS = {"numpy": pairwise.with_numpy, "tblis": pairwise.with_tblis}
-SIMULATORS = {"qulacs": state_vector.with_qulacs, "aer": state_vector.with_aer}
+SIMULATORS = {
+    "qulacs": state_vector.with_qulacs,
+    "aer": state_vector.with_aer,
+    "qsim": state_vector.with_qsim,
+}
+# qsim has only single precision, so it cannot meet the tolerance of the others.
+TOLERANCES = {"qsim": 1e-3}
 # By workload, the field of its shape that says how long it is.
 LENGTHS = {"strip": "length", "deep": "cycles", "fat": "multiplies"}
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run peers", description=__doc__)
-    parser.add_argument("name", choices=LENGTHS)
+    parser.add_argument(
+        "name",
+        choices=[*LENGTHS, *SHAPES],
+        metavar="NAME",
+        help="strip, deep, fat, or a state or circuit of the physical night",
+    )
     parser.add_argument("--library", choices=[*CONTRACTORS, *SIMULATORS], default="numpy")
     parser.add_argument("--seed", type=int, default=0)
     # A tenth of the work, for a quick trial. Off because published figures are for the whole
@@ -37,6 +48,9 @@ def parse_arguments() -> argparse.Namespace:
     # A quarter of the arithmetic (journal/decisions/element-types.md). Off because the standard
     # workloads are complex; turn it on to compare with Harrow's real runs.
     parser.add_argument("--real", action="store_true", help="a real lattice, in real arithmetic")
+    # Off because the standard workloads are disguised. The peers gain nothing by it, but Harrow
+    # does (journal/measurements/peers-in-format-9.md).
+    parser.add_argument("--plain", action="store_true", help="as a physicist would write it")
     parser.add_argument(
         "--merge",
         type=int,
@@ -44,32 +58,48 @@ def parse_arguments() -> argparse.Namespace:
         help="merge sites or gates into operands of up to 2^MERGE elements, or MERGE/2 qubits",
     )
     arguments = parser.parse_args()
-    if arguments.library in SIMULATORS and arguments.name != "deep":
-        parser.error(f"{arguments.library} runs only circuits")
+    if arguments.name in SHAPES and (arguments.length or arguments.plain):
+        parser.error("a job of the physical night takes no --length or --plain")
     if arguments.real and arguments.name != "strip":
         parser.error("only strip can be real")
     return arguments
 
 
-def run(library: str, shape: Shape, seed: int, merge: int, real: bool) -> tuple[float, float]:
+def chosen_recipe(arguments: argparse.Namespace) -> Recipe:
+    if arguments.name in SHAPES:
+        return only(physical_night(arguments.seed, arguments.small), [arguments.name]).recipes[0]
+    workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+    if arguments.plain or arguments.real:
+        workload = made_plain(workload, all_real=arguments.real)
+    [recipe] = workload.recipes
+    if arguments.length:
+        shape = replace(recipe.shape, **{LENGTHS[arguments.name]: arguments.length})
+        return replace(recipe, shape=shape)
+    return recipe
+
+
+def run(library: str, recipe: Recipe, seed: int, merge: int) -> tuple[float, float]:
     """The answer's relative error, and the seconds that it took."""
     if library in SIMULATORS:
-        problem = circuit_amplitude(shape, np.random.default_rng(seed))
+        if not isinstance(recipe.shape, Grid | Evolution) or recipe.opened:
+            raise ValueError(f"{library} runs only circuits with no open index")
+        problem = in_order(recipe, seed)
         answer, seconds = SIMULATORS[library](state_vector.as_circuit(problem), merge // 2)
     else:
-        problem = formulate(shape, seed, 2**merge, real)
+        problem = formulate(recipe, seed, 2**merge)
         answer, seconds = CONTRACTORS[library](problem, len(os.sched_getaffinity(0)))
     return problem.reference.error_of(answer, 0), seconds
 
 
 def main() -> int:
     arguments = parse_arguments()
-    shape = standard_workload(arguments.name, arguments.seed, arguments.small).recipes[0].shape
-    if arguments.length:
-        shape = replace(shape, **{LENGTHS[arguments.name]: arguments.length})
-    error, seconds = run(arguments.library, shape, arguments.seed, arguments.merge, arguments.real)
+    recipe = chosen_recipe(arguments)
+    try:
+        error, seconds = run(arguments.library, recipe, arguments.seed, arguments.merge)
+    except ValueError as refusal:
+        sys.exit(f"bench/run peers: {refusal}")
     figures = {
-        "ok": error <= TOLERANCE,
+        "ok": error <= TOLERANCES.get(arguments.library, TOLERANCE),
         "seconds": round(seconds, 2),
         "largest_error": error,
         "peak_bytes": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss * 1024,

@@ -13,7 +13,9 @@ import random
 import subprocess
 import sys
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+from ..workloads.physical.night import SHAPES
 
 
 class Peer(NamedTuple):
@@ -25,18 +27,26 @@ class Peer(NamedTuple):
 RUN = Path(__file__).parents[1] / "run"
 HARROW = {"Harrow": "", "Harrow, unchecked": "--verify no"}
 NUMPY, TBLIS = ("cotengra + numpy", "numpy"), ("cotengra + TBLIS", "tblis")
+QSIM = Peer("qsim, single precision", "qsim", (6, 8))
 ON_A_STRIP = [Peer(*NUMPY, (12, 16)), Peer(*TBLIS, (8, 12, 16))]
+ON_A_CIRCUIT = [
+    Peer(*NUMPY, (14, 16)),
+    Peer(*TBLIS, (10, 12, 14)),
+    Peer("Qulacs", "qulacs", (4, 6)),
+    Peer("Qiskit Aer", "aer", (4, 6)),
+    QSIM,
+]
 PEERS = {
+    "ground-d3": [Peer(*NUMPY, (16, 20)), Peer(*TBLIS, (13, 20))],
+    "strip --small --plain": ON_A_STRIP,
     "strip --small": ON_A_STRIP,
-    "strip --small --real": ON_A_STRIP,
-    "deep": [
-        Peer(*NUMPY, (14, 16)),
-        Peer(*TBLIS, (10, 12, 14)),
-        Peer("Qulacs", "qulacs", (4, 6)),
-        Peer("Qiskit Aer", "aer", (4, 6)),
-    ],
+    "trotter-critical": ON_A_CIRCUIT,
+    "deep --plain": ON_A_CIRCUIT,
+    "deep": ON_A_CIRCUIT,
     "fat --small": [Peer(*NUMPY), Peer(*TBLIS)],
 }
+# Harrow runs a job of the physical night on the cluster of `strip`.
+PHYSICAL = "night --physical --nodes 32 --memory 128MiB --job"
 # Huge pages, a heap that never shrinks, and BLAS threads that soon stop spinning: twice the speed.
 PEERS_ENVIRONMENT = {
     "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0"
@@ -47,7 +57,7 @@ PEERS_ENVIRONMENT = {
 UNSET = ("OPENBLAS_CORETYPE", "OPENBLAS_L2_SIZE")
 
 
-def seconds_of(arguments: str) -> float:
+def figures_of(arguments: str) -> dict[str, Any]:
     """Of `bench/run` with these arguments."""
     environment = {name: value for name, value in os.environ.items() if name not in UNSET}
     if arguments.startswith("peers"):
@@ -56,7 +66,7 @@ def seconds_of(arguments: str) -> float:
     done = subprocess.run(command, env=environment, capture_output=True, text=True)
     if done.returncode:
         sys.exit(f"bench/run {arguments} failed:\n{done.stderr}{done.stdout}")
-    return json.loads(done.stdout.splitlines()[-1])["seconds"]
+    return json.loads(done.stdout.splitlines()[-1])
 
 
 def tuned(workload: str, peer: Peer) -> str:
@@ -64,29 +74,37 @@ def tuned(workload: str, peer: Peer) -> str:
     options = [f"peers {workload} --library {peer.library} --merge {x}" for x in peer.merges]
     if len(options) == 1:
         return options[0]
-    seconds = [seconds_of(option) for option in options]
+    seconds = [figures_of(option)["seconds"] for option in options]
     print(workload, peer.library, dict(zip(peer.merges, seconds, strict=True)), file=sys.stderr)
     return options[seconds.index(min(seconds))]
 
 
-def contenders(workload: str) -> dict[str, str]:
+def contenders(workload: str, libraries: list[str] | None) -> dict[str, str]:
     """Each system's arguments. Given a limit, bench/run does not take the time to measure one."""
-    harrow = {name: f"{workload} {options} --limit 1" for name, options in HARROW.items()}
-    return harrow | {peer.name: tuned(workload, peer) for peer in PEERS[workload]}
+    job = f"{PHYSICAL} {workload}" if workload in SHAPES else workload
+    peers = [peer for peer in PEERS[workload] if not libraries or peer.library in libraries]
+    harrow = {name: f"{job} {options} --limit 1" for name, options in HARROW.items()}
+    return harrow | {peer.name: tuned(workload, peer) for peer in peers}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m bench.peers.compare", description=__doc__)
     parser.add_argument("machine", help="its name in the table, such as 'Zen 5'")
     parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--workload", action="append", choices=PEERS, help="only this; repeatable")
+    parser.add_argument("--library", action="append", help="only this peer; repeatable")
     arguments = parser.parse_args()
     rows = csv.writer(sys.stdout, lineterminator="\n")
-    workloads = {workload: contenders(workload) for workload in PEERS}
+    workloads = {
+        workload: contenders(workload, arguments.library)
+        for workload in arguments.workload or PEERS
+    }
     for seed in random.sample(range(100_000), arguments.rounds):
         for workload, systems in workloads.items():
             for system in random.sample(list(systems), len(systems)):
-                seconds = seconds_of(f"{systems[system]} --seed {seed}")
-                rows.writerow([arguments.machine, workload, system, seed, seconds])
+                figures = figures_of(f"{systems[system]} --seed {seed}")
+                seconds, error = figures["seconds"], f"{figures['largest_error']:.0e}"
+                rows.writerow([arguments.machine, workload, system, seed, seconds, error])
                 sys.stdout.flush()
 
 

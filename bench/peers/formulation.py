@@ -13,32 +13,66 @@ import cotengra
 import numpy as np
 
 from ..workloads.chain import Chain, matrix_chain
-from ..workloads.circuit import Grid, circuit_amplitude
+from ..workloads.circuit import Grid, circuit_amplitude, plain_circuit_amplitude
 from ..workloads.lattice import Lattice
-from ..workloads.peps import TENSOR_SCALE, peps_norm, plain_peps_norm
+from ..workloads.peps import peps_norm, plain_peps_norm
+from ..workloads.physical.cells import VALUES_FILE
+from ..workloads.physical.circuits import Evolution, return_amplitude
+from ..workloads.physical.strips import Strip, strip_problem
 from ..workloads.problem import Problem
-from ..workloads.standard import Shape
+from ..workloads.standard import Recipe
+from ..workloads.symmetric.instance import recorded_value
 from .merging import merge_groups
 
 
-def formulate(shape: Shape, seed: int, operand_elements: int, real: bool = False) -> Problem:
-    """The network with a path. `real` makes a lattice real, as `bench/run --real` does."""
-    rng = np.random.default_rng(seed)
-    match shape:
+def in_order(recipe: Recipe, seed: int) -> Problem:
+    """The network, neither padded nor shuffled. A gate's inputs come before its outputs."""
+    rng, opened = np.random.default_rng(seed), recipe.opened
+    match recipe.shape:
+        case Chain() as chain:
+            return matrix_chain(chain, rng)
+        case Lattice() as lattice if recipe.plain:
+            return plain_peps_norm(lattice, rng, opened, real=recipe.real)
+        case Lattice() as lattice:
+            return peps_norm(lattice, rng, opened)
+        case Grid() as grid:
+            make = plain_circuit_amplitude if recipe.plain else circuit_amplitude
+            return make(grid, rng, opened)
+        case Strip() as strip if not strip.classical:
+            value = recorded_value(strip.name(opened), VALUES_FILE)
+            return strip_problem(strip, strip.cells(), value, rng, opened)
+        case Evolution() as circuit:
+            value = recorded_value(circuit.name(opened), VALUES_FILE)
+            return _inputs_first(return_amplitude(circuit, value, opened))
+    raise ValueError(f"{recipe.name} has no formulation for the peers")
+
+
+def formulate(recipe: Recipe, seed: int, operand_elements: int) -> Problem:
+    """The network with a path."""
+    problem = in_order(recipe, seed)
+    match recipe.shape:
         case Chain():
-            return matrix_chain(shape, rng)
-        case Lattice():
-            problem = _sites(
-                plain_peps_norm(shape, rng, real=True) if real else peps_norm(shape, rng)
-            )
-            after = [{site - 1} - {-1} for site in range(len(problem.inputs))]
-        case Grid():
-            problem = _gates(circuit_amplitude(shape, rng))
+            return problem
+        case Grid() | Evolution():
+            problem = _gates(problem)
             after = _earlier_neighbours(problem)
+        case _:
+            problem = _sites(problem)
+            after = [{site - 1} - {-1} for site in range(len(problem.inputs))]
     groups = merge_groups(problem, after, operand_elements)
     sweep = [(len(groups) + step - 1 if step else 0, step + 1) for step in range(len(groups) - 1)]
     merged = _fuse_bonds(_contract_groups(problem, groups))
     return replace(merged, ssa_path=sweep)
+
+
+def _inputs_first(problem: Problem) -> Problem:
+    """Exchanges the two halves of each gate's axes."""
+    arrays, inputs = [], []
+    for array, labels in zip(problem.arrays, problem.inputs, strict=True):
+        axes = np.roll(range(array.ndim), array.ndim // 2)
+        arrays.append(array.transpose(axes))
+        inputs.append(tuple(labels[axis] for axis in axes))
+    return replace(problem, arrays=arrays, inputs=inputs)
 
 
 def _sites(problem: Problem) -> Problem:
@@ -46,9 +80,10 @@ def _sites(problem: Problem) -> Problem:
     count = len(problem.arrays) // 2
     problem = _contract_groups(problem, [[site, count + site] for site in range(count)])
     reference = problem.reference
+    factor = 2.0 ** (-reference.exp2 / count)
     for _ in range(count):
-        reference = reference.times(TENSOR_SCALE**-2)
-    arrays = [array * TENSOR_SCALE**-2 for array in problem.arrays]
+        reference = reference.times(factor)
+    arrays = [array * factor for array in problem.arrays]
     return replace(problem, arrays=arrays, reference=reference)
 
 
@@ -99,6 +134,8 @@ def _contract_groups(problem: Problem, groups: list[list[int]]) -> Problem:
 def _fuse_bonds(problem: Problem) -> Problem:
     """All bonds between two tensors become one, so that transposes move long runs."""
     ends, sizes = _ends(problem), problem.size_dict
+    for number, label in enumerate(problem.output):  # An open index is fused with no other.
+        ends[label] += (len(problem.inputs) + number,)
     rank = {label: (pair, number) for number, (label, pair) in enumerate(ends.items())}
     arrays, inputs = [], []
     for array, labels in zip(problem.arrays, problem.inputs, strict=True):
@@ -107,4 +144,5 @@ def _fuse_bonds(problem: Problem) -> Problem:
         axes = [labels.index(label) for label in sorted(labels, key=rank.get)]
         arrays.append(array.transpose(axes).reshape(shape))
         inputs.append(tuple(pairs))
-    return replace(problem, arrays=arrays, inputs=inputs)
+    output = tuple(ends[label] for label in problem.output)
+    return replace(problem, arrays=arrays, inputs=inputs, output=output)

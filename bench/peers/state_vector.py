@@ -1,5 +1,6 @@
-"""Qulacs and Qiskit Aer, which simulate a circuit by updating its whole state vector."""
+"""Qulacs, Qiskit Aer and qsim, which simulate a circuit by updating its whole state vector."""
 
+import os
 import time
 from dataclasses import dataclass
 
@@ -98,3 +99,26 @@ def with_aer(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]:
     simulator = AerSimulator(method="statevector", fusion_enable=False)
     result = simulator.run(program, shots=1).result()
     return circuit.value(result.data()["amplitudes"][0]), result.results[0].time_taken
+
+
+def with_qsim(circuit: Circuit, fused_qubits: int) -> tuple[np.ndarray, float]:
+    """In single precision, which is all that it has. Its conversion is left off the clock."""
+    import cirq
+    import qsimcirq
+
+    line = cirq.LineQubit.range(circuit.qubits)
+    program = qsimcirq.QSimCircuit(
+        cirq.Circuit(
+            cirq.MatrixGate(matrix).on(line[high], line[low])
+            for matrix, (low, high) in circuit.gates
+        )
+    )
+    options = qsimcirq.QSimOptions(
+        max_fused_gate_size=fused_qubits,
+        cpu_threads=len(os.sched_getaffinity(0)),
+        denormals_are_zeros=True,
+    ).as_dict()
+    options |= {"c": program.translate_cirq_to_qsim()[0], "i": "0" * circuit.qubits, "s": 0}
+    began = time.monotonic()
+    [amplitude] = qsimcirq.qsim.qsim_simulate(options)
+    return circuit.value(amplitude), time.monotonic() - began
