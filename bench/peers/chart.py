@@ -20,9 +20,12 @@ UNIT = "Harrow, unchecked"  # Like the peers, it then contracts the network only
 COLOURS = {"Harrow": "#4477aa", UNIT: "#99bbdd"}
 PEER_COLOUR = "#bbbbbb"
 TITLES = {
-    "strip --small": "Norm of a complex PEPS, 12 x 23, D = 2",
-    "strip --small --real": "Norm of a real PEPS, 12 x 23, D = 2",
-    "deep": "Amplitude of 25 qubits, 113 cycles",
+    "ground-d3": "Heisenberg state, 7 x 64, D = 3",
+    "trotter-critical": "Ising chain, 25 qubits, 80 steps",
+    "strip --small --plain": "Norm of a PEPS, 12 x 23, D = 2",
+    "deep --plain": "Circuit of 25 qubits, 113 cycles",
+    "strip --small": "The same norm in random gauges",
+    "deep": "The same circuit in random gauges",
     "fat --small": "Three matrix products of size 6000",
 }
 
