@@ -188,9 +188,10 @@ PlannedJob Acceptance::migrate(const JobPlanner::OlderJob& older, const Upload& 
 PlannedJob Acceptance::lay_out_again(const PlanWanted& wanted, const JobPlanner::OlderJob& running,
                                      const Upload& request, const Path& folder,
                                      std::stop_token stop) const try {
-  const Quarantine quarantine(
-      parts_.ledger, config_.id,
-      {.checksum = wanted.record.submission.value().checksum, .caller = {wanted.record.owner}});
+  Upload upload;
+  upload.checksum = wanted.record.submission.value().checksum;
+  upload.caller.owner = wanted.record.owner;
+  const Quarantine quarantine(parts_.ledger, config_.id, upload);
   const auto manifests = schedule::read_manifests(parts_.ledger, wanted.record.id);
   return planner_.lay_out_again(running, manifests, wanted.need(), request, folder,
                                 std::move(stop));
@@ -204,7 +205,9 @@ JobId Acceptance::commit_instant(NewJob job, const Upload& upload, const Submiss
                                  ReadAhead& ledger, std::stop_token stop) {
   const JobId id = job.record.id = new_job_id(ledger);
   ledger.presume_unused(id.value);
-  const JobId accepted = create_for(upload.caller, ledger, {.job = std::move(job)}, {});
+  PlannedJob planned;
+  planned.job = std::move(job);
+  const JobId accepted = create_for(upload.caller, ledger, planned, {});
   if (accepted != id) return repeat(accepted, upload, submission, std::move(stop));
   counters.jobs_accepted += 1;
   counters.jobs_done += 1;

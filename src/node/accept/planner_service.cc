@@ -18,7 +18,7 @@ struct Envelope {
   static constexpr std::size_t kFirstFields = 8;
 
   Checksum checksum = 0;
-  Caller caller;
+  Caller caller = Caller();
   std::string idempotency_key;
   std::string call;
   std::string sha256;

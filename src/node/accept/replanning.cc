@@ -63,9 +63,10 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
   const Path copy = folder / "upload";
   duplicate_file(files.fetch_submission(), copy);
   const StoredSubmission& stored = wanted.record.submission.value();
+  const Caller caller{wanted.record.owner, stored.by_administrator};
   const Upload upload{.body = std::make_shared<File>(File::reopen(copy)),
                       .checksum = stored.checksum,
-                      .caller = {wanted.record.owner, stored.by_administrator},
+                      .caller = caller,
                       .turn = request.turn,
                       .job = request.job,
                       .may_hide_rounding = stored.may_hide_rounding};

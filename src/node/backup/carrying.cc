@@ -98,7 +98,8 @@ bool carry_over(const Folder& folder, const Item& earlier, Item& now, const Veri
     const Reach::Slot& ours = after.slots[number];
     const bool is_passed =
         after.done.contains(number) || (!ours.all.empty() && !(ours.position < theirs.position));
-    const Item alone{{former.snapshot.subject}, {theirs.furthest}};
+    const archive::Snapshot snapshot{former.snapshot.subject};
+    const Item alone{snapshot, {theirs.furthest}};
     if (is_passed || !is_sound(folder, alone, are_sound)) continue;
     for (const Piece& behind : ours.all) std::erase(now.work, behind);
     now.work.push_back(theirs.furthest);

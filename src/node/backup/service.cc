@@ -134,7 +134,8 @@ HttpResponse Service::answer(const std::string& name, const Operation& operation
   const Era era = decode_entry<Roster>(parts_.ledger.get(kRosterKey)).value_or(Roster{}).era;
   HttpResponse response = operation(stop.get_token());
   // The turn may outlast a recovery that has lost what was added under it.
-  check_answer({.caller = {.administrator = true}, .era = era}, response.status, parts_.ledger);
+  const Caller administrator{.administrator = true};
+  check_answer({.caller = administrator, .era = era}, response.status, parts_.ledger);
   return response;
 } catch (const std::filesystem::filesystem_error& error) {
   return HttpResponse::error(
