@@ -57,8 +57,10 @@ std::string why_stranded(const Applicant& job, const Capacity& capacity) {
   if (job.loan.paused) return shortage(job, capacity);
   if (!job.demand().resting) return job.lack_of_disk;
   // It also rests just before and after a change of plan.
-  if (job.demand().excluded.empty() && job.demand().suspects.empty())
-    return "it has stopped for the moment, and will go on by itself";
+  if (job.demand().excluded.empty() && job.demand().suspects.empty()) {
+    return fmt::format("it has stopped for the moment, and will go on by itself, on at least {}",
+                       format_count(job.need(), "node"));
+  }
   return fmt::format("it needs {}, but one after another has failed it; it will try again",
                      format_count(job.need(), "node"));
 }
