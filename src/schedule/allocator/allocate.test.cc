@@ -830,6 +830,13 @@ TEST_F(Allocate, AJobThatTheRemainingNodesHaveFailedNamesTheDrain) {
   EXPECT_THAT(loan("large result").reason, HasSubstr("1 node is being drained"));
 }
 
+TEST_F(Allocate, AJobThatRestsForAChangeOfPlanSaysHowManyNodesItNeeds) {
+  add_nodes(7);
+  submit("changing", "ann", 3, 3).demand.resting = true;
+  settle();
+  EXPECT_THAT(loan("changing").reason, HasSubstr("will go on by itself, on at least 3 nodes"));
+}
+
 TEST_F(Allocate, AStruckJobGetsALargeNodeBackFromOneThatCouldUseASmallOne) {
   add_nodes(2, 160 * MiB);
   submit("struck", "ann", 2, 2).shape.rooms = {
