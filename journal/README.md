@@ -240,6 +240,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tests checked for easing](measurements/tests-checked-for-easing.md) | The eased tests are restored, and every later change to a test has a verdict. |
 | [Faults in format 9](measurements/faults-in-format-9.md) | 125 faults under 919 jobs, and two rolls from format 8: no wrong answer and no loss. |
 | [Trials against the quick check](measurements/trials-against-the-quick-check.md) | Mixing could shrink away a sector that the answer dropped. Ordinary work has no new alarm. |
+| [Tries under the default settings](measurements/tries-under-the-defaults.md) | Independent trials of format 9's new paths. |
+| [The peers in format 9](measurements/peers-in-format-9.md) | Checked, 1.2 to 2.6 times as fast as cotengra with TBLIS. The disguised night gains 1.10. |
+| [A first reading of the manual](measurements/a-first-reading-of-the-manual-in-format-9.md) | Every task was done from the manual alone. Three sentences were wrong, and two faults were found. |
+| [A closing check of answers](measurements/closing-check-of-answers-in-format-9.md) | 4,444 trials: none of 906 errors above the tolerance was missed. |
+| [Have earlier faults come back?](measurements/closing-check-of-old-faults-in-format-9.md) | None has: 167 of 170 reproducers pass. Stored data of formats 6 to 8 opens. |
 
 ## Bugs
 
@@ -846,11 +851,20 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z31](bugs/Z31-an-atol-brought-alarms-to-a-sound-matrix.md) | An `atol` brought alarms to a sound matrix |
 | [Z32](bugs/Z32-a-high-tolerance-mixed-eigenvectors.md) | A high tolerance mixed eigenvectors |
 | [Z33](bugs/Z33-the-loud-run-vouched-for-a-repeated-loss.md) | The loud run vouched for a repeated loss |
-| [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns round alike in a check (mostly fixed) |
+| [Z34](bugs/Z34-two-columns-round-alike-in-a-check.md) | Two columns rounded alike in a check |
 | [Z40, Z41](bugs/Z40-faults-in-scaling-and-loading.md) | A job with one run missed faults in scaling and in loading |
+| [Z42](bugs/Z42-stood-still-for-nodes-that-had-left.md) | A job stood still for new nodes that had left |
+| [Z43](bugs/Z43-no-narrow-checkpoint.md) | A plan without valleys has no narrow checkpoint (open) |
+| [Z44](bugs/Z44-four-joins-in-one-wait.md) | A test gives four voters one minute to join (open) |
 | [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
 | [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |
 | [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |
+| [Z70](bugs/Z70-an-open-network-file-was-empty.md) | A network's file was empty while it was open |
+| [Z71](bugs/Z71-weights-that-peak-at-different-values.md) | Weights that peak at different values had a steep one halved |
+| [Z80](bugs/Z80-full-disk-within-a-long-operation.md) | One full disk stops the checkpoints within a long operation (open) |
+| [Z90](bugs/Z90-the-address-build-did-not-compile.md) | `make sanitize` did not compile |
+| [Z91](bugs/Z91-a-failure-that-could-not-be-printed-aborted.md) | A command aborted if it could not print its failure |
+| [Z92](bugs/Z92-members-freed-twice-at-an-exception.md) | Eight more initializers could free a member twice |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |
