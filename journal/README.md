@@ -243,6 +243,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Tries under the default settings](measurements/tries-under-the-defaults.md) | Independent trials of format 9's new paths. |
 | [The peers in format 9](measurements/peers-in-format-9.md) | Checked, 1.2 to 2.6 times as fast as cotengra with TBLIS. The disguised night gains 1.10. |
 | [A first reading of the manual](measurements/a-first-reading-of-the-manual-in-format-9.md) | Every task was done from the manual alone. Three sentences were wrong, and two faults were found. |
+| [The sanitizers and deployment in format 9](measurements/sanitizers-and-deployment-in-format-9.md) | Every deployment trial passes. A partial run of the sanitizers found three faults. |
 | [A closing check of answers](measurements/closing-check-of-answers-in-format-9.md) | 4,444 trials: none of 906 errors above the tolerance was missed. |
 | [Have earlier faults come back?](measurements/closing-check-of-old-faults-in-format-9.md) | None has: 167 of 170 reproducers pass. Stored data of formats 6 to 8 opens. |
 

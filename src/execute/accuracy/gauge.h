@@ -36,7 +36,7 @@ class GaugeWalk {
 
   // The element's factor. Then it moves on to the next element.
   long double next() {
-    const auto octave = static_cast<std::uint64_t>(1023 + (level_ >> kGaugeLevelsLog2));
+    const auto octave = static_cast<std::uint64_t>(1023 + std::int64_t{level_ >> kGaugeLevelsLog2});
     const long double factor =
         kPowers[level_ & (kGaugeLevels - 1)] * std::bit_cast<double>(octave << 52);
     for (Axis& axis : axes_) {
