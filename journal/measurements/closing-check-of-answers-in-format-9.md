@@ -36,6 +36,7 @@ The gauge cost 0.5% more runs: 14,051 against 13,985. With it, one trial of "los
 | `bench.accuracy.certified` | 291 of 360 were certified. The largest error was 0.013 of its limit. |
 | `bench.accuracy.proved_norms 200` | 1,081 of 1,200 were proved. The largest error was 0.081 of its bound. |
 | `bench.accuracy.wide` | **No totals.** It was stopped after 23 minutes, and so was a run with `--trials 2` after 7, which had the gauge. It prints each alarm for cancellation that does not become a right answer, and neither had printed one. |
+| `bench.accuracy.wide`, whole, and after the gauge | Of 1,111 trials, 872 raised in doubles. All 825 alarms for cancellation became right answers, and the 47 for underflow stayed. It took 94 processor minutes. |
 
 ## The reproducers of earlier faults
 
