@@ -53,6 +53,12 @@ def gang_saved_within(hold: Hold, job: harrow.Job, backward: bool) -> harrow.Gan
     raise AssertionError("half of the operation is unsaved")
 
 
+def resumed_after(job: harrow.Job, old: harrow.GangStatus) -> list[harrow.GangStatus]:
+    """The old gang stays listed for a moment, and may itself have resumed from an earlier step."""
+    later = [gang for gang in job.status().gangs if gang.epoch > old.epoch]
+    return [gang for gang in later if gang.resumed_at is not None]
+
+
 @pytest.mark.parametrize("kind", PRODUCTS)
 def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
     *sides, backward = PRODUCTS[kind]
@@ -71,9 +77,7 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
                 (shown,) = request(cluster, "GET", f"/v1/jobs/{job.id}").json()["gangs"]
                 victim = next(node for node in nodes if node.id == old.nodes[0])
                 os.killpg(victim.pid, signal.SIGKILL)
-                new, *_ = hold.wait_until(
-                    lambda: [gang for gang in job.status().gangs if gang.resumed_at is not None]
-                )
+                new, *_ = hold.wait_until(partial(resumed_after, job, old))
             result = job.result(PATIENCE_SECONDS)
         assert new.resumed_at >= old.checkpoint_step
         assert type(shown["checkpoint_step"]) is type(shown["current_step"]) is int
