@@ -89,3 +89,29 @@ Default settings, on AVX2. All 480 answers were right. Both nights miss their ai
 | processor seconds of both commands | 10,298, 8,842, 8,688 | 5,673, 5,232, 5,064 | 0.59 |
 
 Eleven circuits of the plain night were certified, and six of the symmetric night.
+
+## With the gauge of a check
+
+Default settings, on AVX2. 41485087 has the release's engine and planner; later commits change messages, eight initializers and a cast. All 240 answers were right, to 9e-14.
+
+| `night --physical --at-once` | a5aaf695 | 41485087 | ratio of medians |
+|---|---|---|---|
+| jobs an hour | 504, 525, 454 | 1,697, 1,595, 1,602 | 3.18 |
+| processor seconds, with `tiny` | 9,701, 9,294, 10,692 | 3,310, 3,471, 3,461 | 0.36 |
+| the engine's TFlop | 50.4, 51.4, 51.7 | 36.1, 37.2, 36.6 | |
+| the engine's share of the zgemm limit | 0.18, 0.18, 0.16 | 0.38, 0.35, 0.37 | |
+| a job's median time from submission to result, s | 89, 84, 100 | 24, 25, 27 | |
+| jobs with one run, and with two | 1, 39 | 15, 25 | |
+
+[The gauge](../bugs/Z34-two-columns-round-alike-in-a-check.md#a-gauge-cures-the-remainder) adds no run. Its time was not measured apart here: 5c135a97 had 1,663 jobs an hour on another machine of this kind, where a5aaf695 had 537.
+
+These became worse. None was profiled.
+
+| | a5aaf695 | 41485087 |
+|---|---|---|
+| `tiny`: a job alone, median ms | 48.9, 43.2, 46.3 | 51.6, 56.0, 54.9 |
+| `tiny`: jobs a second | 180, 189, 188 | 174, 167, 172 |
+| the night's planning, seconds for all jobs | 54, 62, 55 | 105, 108, 135 |
+| 99% of the night's requests for a status, ms | 45, 45, 71 | 81, 70, 76 |
+
+In two nights of each release a node's peak was above its plan's bound, by at most 3.6%, and within its cap ([N986](../bugs/N986-the-bound-leaves-out-tls-and-planning.md) is the known cause of that).
