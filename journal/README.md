@@ -857,6 +857,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z42](bugs/Z42-stood-still-for-nodes-that-had-left.md) | A job stood still for new nodes that had left |
 | [Z43](bugs/Z43-no-narrow-checkpoint.md) | A plan without valleys has no narrow checkpoint (open) |
 | [Z44](bugs/Z44-four-joins-in-one-wait.md) | A test gives four voters one minute to join (open) |
+| [Z45](bugs/Z45-a-test-took-a-gang-for-its-successor.md) | A test took the killed gang for its successor |
 | [Z60](bugs/Z60-restored-lone-voter-breaks-true-members.md) | A restored lone voter's learner broke the true members' logs |
 | [Z61](bugs/Z61-own-files-crowd-out-checkpoints.md) | A job's own files left no room for its checkpoints |
 | [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |

@@ -35,7 +35,9 @@ def test_a_large_member_resumes_from_a_capture_in_several_sections():
                 lambda: [
                     g
                     for g in job.status().gangs
-                    if g.resumed_at is not None and g.current_step > g.resumed_at
+                    if g.epoch > gang.epoch  # The old one may itself have resumed.
+                    and g.resumed_at is not None
+                    and g.current_step > g.resumed_at
                 ]
             )
             job.cancel()

@@ -5,6 +5,7 @@ import re
 import signal
 import time
 from functools import partial
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -59,6 +60,13 @@ def resumed_after(job: harrow.Job, old: harrow.GangStatus) -> list[harrow.GangSt
     return [gang for gang in later if gang.resumed_at is not None]
 
 
+def steps_gone_on_from(cluster: harrow.LocalCluster, old: harrow.GangStatus) -> list[int]:
+    """A gang shows `resumed_at` before it has read its checkpoint, but logs this only after."""
+    logs = "".join(Path(node["log"]).read_text() for node in cluster.layout["nodes"])
+    lines = re.findall(r"gang (\d+) has resumed from step (\d+)", logs)
+    return [int(step) for epoch, step in lines if int(epoch) > old.epoch]
+
+
 @pytest.mark.parametrize("kind", PRODUCTS)
 def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
     *sides, backward = PRODUCTS[kind]
@@ -80,6 +88,7 @@ def test_a_member_killed_within_one_long_product_costs_only_a_part_of_it(kind):
                 new, *_ = hold.wait_until(partial(resumed_after, job, old))
             result = job.result(PATIENCE_SECONDS)
         assert new.resumed_at >= old.checkpoint_step
+        assert min(steps_gone_on_from(cluster, old)) >= int(old.checkpoint_step)
         assert type(shown["checkpoint_step"]) is type(shown["current_step"]) is int
         assert SANITIZED or not nodes_above(watch, job.status().plan.min_nodes_peak_bytes)
     expected = np.einsum(",".join(inputs), *arrays, optimize=True)

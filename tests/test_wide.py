@@ -352,7 +352,8 @@ def test_a_distributed_job_that_loses_twelve_digits_is_right_through_a_kill():
             old = hold.wait_until(gang_that(lambda gang: gang.checkpoint_step > 0))
             victim = next(node for node in nodes if node.id == old.nodes[1])
             os.killpg(victim.pid, signal.SIGKILL)
-            assert hold.wait_until(gang_that(lambda gang: gang.resumed_at)).resumed_at > 0
+            successor = gang_that(lambda gang: gang.epoch > old.epoch and gang.resumed_at)
+            assert hold.wait_until(successor).resumed_at > 0
         result = job.result(PATIENCE_SECONDS)
     assert_within_estimate(problem, result)
     assert result.stats.recoveries > 0 and result.stats.bytes_sent > 0
