@@ -4,7 +4,7 @@
 
 ## Cause of the failure
 
-**Shown.** The "successor" had the epoch of the killed gang, 0x5E000001. So it was that gang, which stays listed for a moment, and it had already resumed once before the kill. It was the first gang of a coordinator of epoch 94. In other runs a job's first coordinator had an epoch of 23 to 29. So the job had changed its coordinator.
+**Shown.** The "successor" had the epoch of the killed gang, 0x5E000001. So it was that gang, which stays listed for a moment, and it had already resumed once before the kill. It was the first gang of a coordinator of epoch 94. In other runs a job's first coordinator had an epoch of 23 to 30. So the job had changed its coordinator.
 
 A copy of the test that kills the coordinator beforehand showed the confusion: the old rule returned the killed gang. There it passed by mistake, since that gang had resumed from the very checkpoint.
 
