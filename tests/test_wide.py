@@ -161,6 +161,25 @@ def test_a_wide_count_is_compared_and_printed_with_all_its_digits():
     assert list(both == lucas) == [True, False] and not any(both == lucas + 1)
 
 
+def test_low_parts_decide_a_tie_from_either_side_but_not_by_their_rounding():
+    def sums(*lows):
+        rows = np.array([[2.0**60, low] for low in lows])
+        return harrow.contract([rows, np.ones(2)], ["ai", "i"], "a", precision="wide")
+
+    both, one = sums(0, 1), sums(1)[0]
+    assert list(both == one) == list(one == both) == list(both == sums(1, 1)) == [False, True]
+    assert list(both == [2**60 + 1] * 2) == [False, True]
+    assert np.int64(2**60) < one and one > np.int64(2**60)
+    assert sums(2**60 * 1j + 1)[0] != sums(2**60 * 1j + 2)[0]
+    seven = harrow.contract([np.array([3, 4]), np.ones(2)], ["i", "i"], "", precision="wide")
+    assert str(seven) == "7"
+    qtn = pytest.importorskip("quimb.tensor")
+    network = qtn.TensorNetwork([qtn.Tensor(np.array([1.0, 7]), "i"), qtn.Tensor([0.0, 1], "i")])
+    network.exponent = 23
+    count = harrow.contract(network, precision="wide")
+    assert count == round(count) == 7 * 10**23 and count != 7 * 10**23 + 1
+
+
 def test_an_exact_zero_gets_one_wide_attempt_and_then_asks_for_an_atol():
     network = [np.array([0.1, 0.3]), np.array([0.3, -0.1])], ["i", "i"], ""
     with pytest.raises(harrow.Inexact, match=r"`atol`.*wide arithmetic") as alarm:

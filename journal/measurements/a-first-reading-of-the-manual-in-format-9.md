@@ -30,6 +30,7 @@ The client now strips the token, as it already did for `HARROW_TOKEN_FILE`. The 
 
 **A wide count was formatted and compared as a double.** For the manual's own count, 792070839848372253127, `f"{count:.0f}"` gave 792070839848372273150, and `count == 792070839848372253128` was true. `round` and `int` were exact.
 The page named only `.value`, `.log()` and arithmetic as losing the digits. Both now use the low parts (`test_a_wide_count_is_compared_and_printed_with_all_its_digits`).
+An independent trial found four faults in the first form of that fix: rounding in the low parts decided ties, the two sides of an operator disagreed, 7 printed as 7.00, and one tie made fractions of every entry. All are mended.
 
 ## The sentences
 

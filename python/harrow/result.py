@@ -346,18 +346,14 @@ class Result(Numbers):
         if ours.doubts or theirs.doubts:
             (self - other)._require_signs()
         signs = arithmetic.signs_of_difference(ours, theirs)
-        return self._signs_by_all_digits(other, signs) if np.any(signs.real == 0) else signs
-
-    def _signs_by_all_digits(self, other: Any, signs: Any) -> Any:
-        """Low parts decide a tie with a whole number, a fraction or a single wide result."""
-        if isinstance(other, Result) and other._low_parts and not other.shape:
-            other = other._low_parts.real_fractions()
-        elif isinstance(other, numbers.Integral):
-            other = int(other)
-        if not self._low_parts or not isinstance(other, int | Fraction):
+        if not self._low_parts:
             return signs
-        exact = np.asarray(self._low_parts.real_fractions() - other)
-        return np.asarray((exact > 0) * 1.0 - (exact < 0) + 1j * signs.imag)
+        if isinstance(other, Result):
+            labels, must_turn = matched(self.labels, other.labels)
+            other = (other.transpose(*labels) if must_turn else other)._low_parts
+        if other is None or list(instances_in(other, Result)):
+            return signs
+        return self._low_parts.without_ties(other, signs)
 
     # numpy.
 

@@ -83,7 +83,9 @@ def _all_digits(wide: LowParts) -> list[decimal.Decimal]:
     """Of one entry's real and imaginary part."""
     high, low = complex(wide.high), complex(wide.low)
     with decimal.localcontext(_DECIMALS_OF_LOW_PARTS):
-        return [
+        parts = [
             (decimal.Decimal(first) + decimal.Decimal(second)) * decimal.Decimal(2) ** wide.exp2
             for first, second in ((high.real, low.real), (high.imag, low.imag))
         ]
+        # Or 7 would be printed as 7.00.
+        return [whole if (whole := one.to_integral()) == one else one.normalize() for one in parts]
