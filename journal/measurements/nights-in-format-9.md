@@ -115,3 +115,19 @@ These became worse. None was profiled.
 | 99% of the night's requests for a status, ms | 45, 45, 71 | 81, 70, 76 |
 
 In two nights of each release a node's peak was above its plan's bound, by at most 3.6%, and within its cap ([N986](../bugs/N986-the-bound-leaves-out-tls-and-planning.md) is the known cause of that).
+
+The plain and symmetric nights ran at 2302a2f9, on another machine of that kind. All 480 answers were right, to 6e-14. Both miss their aim of 2.
+
+| | a5aaf695 | 2302a2f9 | ratio of medians |
+|---|---|---|---|
+| `night --plain --at-once`, jobs an hour | 725, 784, 731 | 1,260, 1,221, 1,379 | 1.72 |
+| its TFlop | 64.5, 65.8, 65.2 | 55.9, 55.2, 55.6 | |
+| its share of the zgemm limit | 0.34, 0.35, 0.32 | 0.54, 0.48, 0.46 | |
+| its jobs with one, two and three runs | 0, 40, 0 | 11, 28, 1 | |
+| `night --symmetric --at-once`, jobs an hour | 1,334, 1,420, 1,521 | 2,632, 2,493, 3,010 | 1.85 |
+| its TFlop | 32.1, 32.2, 32.0 | 27.7, 27.8, 27.8 | |
+| its share of the zgemm limit | 0.31, 0.30, 0.33 | 0.53, 0.54, 0.52 | |
+| its jobs with one run, and with two | 0, 40 | 6, 34 | |
+| processor seconds of both commands | 10,093, 9,401, 9,604 | 5,730, 5,955, 5,173 | 0.60 |
+
+The limit itself varied from 891 to 1,174 GFlop/s, so the shares are rough. Which plain job took a third run, and whether the gauge causes that, was not traced.
