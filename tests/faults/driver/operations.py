@@ -196,9 +196,15 @@ def _addresses(driver: Driver, nodes: list[str]) -> str:
     return ",".join(driver.cluster.api.addresses[node] for node in sorted(nodes))
 
 
+def _operators_program(driver: Driver) -> str:
+    """The next release once every node has it, since an older `recover` refuses newer nodes."""
+    programs = {node.program for node in driver.cluster.nodes.values()}
+    return str(programs.pop()) if len(programs) == 1 else find_program()
+
+
 def _run(driver: Driver, verb: str, *arguments: str) -> tuple[int | None, str]:
     """Its exit code, or None if it never ended, and its warnings. The checker judges those."""
-    command = [find_program(), verb, *arguments]
+    command = [_operators_program(driver), verb, *arguments]
     try:
         done = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_SECONDS)
         code, said = done.returncode, done.stderr
