@@ -246,6 +246,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The sanitizers and deployment in format 9](measurements/sanitizers-and-deployment-in-format-9.md) | Every deployment trial passes. A partial run of the sanitizers found three faults. |
 | [A closing check of answers](measurements/closing-check-of-answers-in-format-9.md) | 4,444 trials: none of 906 errors above the tolerance was missed. |
 | [Have earlier faults come back?](measurements/closing-check-of-old-faults-in-format-9.md) | None has: 167 of 170 reproducers pass. Stored data of formats 6 to 8 opens. |
+| [The closing soak of format 9](measurements/the-closing-soak-of-format-9.md) | 791 faults under 4,318 jobs: no wrong answer, and no job or result lost. Three new faults, and five long waits. |
 
 ## Bugs
 
@@ -867,6 +868,10 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z90](bugs/Z90-the-address-build-did-not-compile.md) | `make sanitize` did not compile |
 | [Z91](bugs/Z91-a-failure-that-could-not-be-printed-aborted.md) | A command aborted if it could not print its failure |
 | [Z92](bugs/Z92-members-freed-twice-at-an-exception.md) | Eight more initializers could free a member twice |
+| [Z100](bugs/Z100-a-pause-without-a-figure.md) | A pause gave no figure |
+| [Z101](bugs/Z101-a-fresh-checkpoint-failed-its-checksum.md) | A fresh checkpoint failed its checksum (open) |
+| [Z102](bugs/Z102-half-a-mebibyte-over-the-cap.md) | A node went half a MiB over its cap (open) |
+| [Z103](bugs/Z103-preempted-during-a-notice.md) | A gang was stopped unsaved during a notice (open) |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |
