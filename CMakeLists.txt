@@ -5,7 +5,7 @@ endif()
 project(harrow VERSION 0.1.0 LANGUAGES C CXX)
 
 # Raise it in each release that adds to what nodes store or send: docs/formats/versions.md.
-set(HARROW_FORMAT 9)
+set(HARROW_FORMAT 10)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)

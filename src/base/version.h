@@ -22,7 +22,7 @@ Version own_version();
 // The oldest format whose stored data this build opens.
 inline constexpr std::uint32_t kOldestStoredFormat = 6;
 // The oldest whose nodes can run in one cluster with this build's.
-inline constexpr std::uint32_t kOldestPeerFormat = 8;
+inline constexpr std::uint32_t kOldestPeerFormat = 9;
 
 bool can_open(std::uint32_t format);
 

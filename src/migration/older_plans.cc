@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/seed.h"
 #include "migration/older_mirrors.h"
@@ -50,7 +49,6 @@ Plan brought_up_to_date(Plan plan, const LeafFile& leaf_file) {
   plan.checks = choose_checks(plan, leaves, goal);
   plan.checks.problem_axes = old.problem_axes;
   plan.checks.seed = seed_of_leaves(leaves);
-  if (active_format() < 9) keep_runs_of_format_8(plan.checks);
   keep_runs(plan.checks, std::max<std::uint32_t>(old.runs.size(), least_runs(plan.checks)));
   HARROW_CHECK(!is_outdated(plan));
   return plan;

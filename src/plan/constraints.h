@@ -9,9 +9,6 @@
 
 namespace harrow {
 
-// An older node could neither read a wide plan nor run it.
-inline constexpr std::uint32_t kFormatOfWideNumbers = 9;
-
 struct PlanConstraints {
   // No tensor is split with rounding, and no exchange sends fewer bits than a double has.
   bool exact = false;

@@ -63,7 +63,6 @@ struct PlanOptions {
   std::optional<std::uint64_t> samples;
   std::vector<Reading> readings;  // If the network is a sweep: see sweep/readings.h.
   // Whether steps may run in parts (parts/stretches.h), and the plan warn of what memory costs.
-  // A node of format 8 can read neither.
   bool may_use_parts = true;
   std::optional<Krylov> krylov;  // If it is a row, whose eigenvalues are wanted.
   Bytes reserved_bytes = 0;      // Of each node's memory, for what the caller will add to the plan.

@@ -2,7 +2,6 @@
 
 #include <cstdlib>
 
-#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
 #include "network/norms/small_tensor.h"
 #include "plan/cost/cost_model.h"
@@ -160,7 +159,7 @@ void certify_if_cheaper(PreparedJob& job, const LeafFile& leaf_file, const Submi
                         const Planning& planning) {
   Plan& plan = job.plan;
   const ClusterProfile profile = planning.profile_for(plan.gang_size);
-  if (!may_certify(plan) || (active_format() < 9 && !profile.embedded)) return;
+  if (!may_certify(plan)) return;
   const std::optional<proof::TimeOrder> order = time_order_of(plan, leaf_file);
   if (!order || !is_nearly_unitary(plan, *order)) return;
 

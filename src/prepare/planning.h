@@ -34,7 +34,6 @@ struct Planning {
   bool spans_hosts = false;        // And the rates of the links between them are known.
   double least_flops_to_time = 0;  // A plan of fewer keeps the times that the search gave it.
   unsigned proof_threads = 0;      // With none, no proof is tried.
-  bool may_use_parts = true;       // As in PlanOptions.
   // Tells whoever watches the planning that its next stage may take so long.
   std::function<void(Seconds)> allow = [](Seconds) {};
 };

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/version.h"
 
 namespace harrow {
 namespace {
@@ -13,12 +12,6 @@ constexpr double kLeastWideTolerance = 1e-30;
 // A wide plan has no real form or sectors, and may need slices. Unasked, it may have so many times
 // the flops of the plan in doubles, or else a minute's worth for one core.
 constexpr double kMostGrowthOfFlops = 30, kHarmlessFlops = 2e11;
-
-// A job without disks is only predicted, or is done at once.
-bool can_run_wide(const Planning& planning) {
-  return active_format() >= kFormatOfWideNumbers || !planning.sum_disks ||
-         planning.profile_for(1).embedded;
-}
 
 }  // namespace
 
@@ -37,11 +30,11 @@ bool may_have_rounded_entries(const Network& network, const Submission& submissi
   return network.doubles_only || submission.may_hide_rounding || may_be_of_rounded_gates(network);
 }
 
-bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning) {
+bool may_go_wide(const Network& network, const Submission& submission) {
   const AccuracyGoal& goal = submission.accuracy;
   return !submission.constraints.wide && !goal.precision &&
          !may_have_rounded_entries(network, submission) &&
-         (goal.tolerance >= kLeastWideTolerance || goal.atol > 0) && can_run_wide(planning);
+         (goal.tolerance >= kLeastWideTolerance || goal.atol > 0);
 }
 
 PlanConstraints wide_after(const Plan& plan) {
@@ -58,10 +51,10 @@ void require_within(const PlanConstraints& constraints, const Plan& plan) {
       plan.prediction.flops, kMostGrowthOfFlops);
 }
 
-Submission in_its_precision(Network& network, Submission submission, const Planning& planning) {
+Submission in_its_precision(Network& network, Submission submission) {
   AccuracyGoal& goal = submission.accuracy;
   if (!submission.constraints.wide && goal.precision != Precision::kWide) {
-    // A plan in doubles keeps no trace of either, so that a node of format 8 can read it.
+    // A plan in doubles keeps no trace of either.
     goal.precision.reset();
     network.doubles_only = false;
     return submission;
@@ -70,10 +63,6 @@ Submission in_its_precision(Network& network, Submission submission, const Plann
     throw Refused(
         "this network runs only in doubles, since some of its entries were rounded to those, such "
         "as the gates of a circuit in text; leave out `precision`, or give the tensors themselves");
-  }
-  if (!can_run_wide(planning)) {
-    throw Refused(
-        "wide arithmetic needs format 9 on every node; submit this job once the upgrade is done");
   }
   if (submission.plan.is_sweep())
     throw Refused("a job with readings or eigenvalues runs only in doubles; leave out `precision`");

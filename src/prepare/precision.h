@@ -12,7 +12,7 @@ bool may_be_of_rounded_gates(const Network& network);
 // Whether the caller's exact entries may be others, which were rounded to these.
 bool may_have_rounded_entries(const Network& network, const Submission& submission);
 
-bool may_go_wide(const Network& network, const Submission& submission, const Planning& planning);
+bool may_go_wide(const Network& network, const Submission& submission);
 
 // The constraints of the wide plan that may follow this one.
 PlanConstraints wide_after(const Plan& plan);
@@ -22,6 +22,6 @@ void require_within(const PlanConstraints& constraints, const Plan& plan);
 
 // Gives the network its type of element. Returns the submission as its plan must then take it: a
 // wide plan is dense, and has no form that rounds a leaf. Throws Refused if it cannot be wide.
-Submission in_its_precision(Network& network, Submission submission, const Planning& planning);
+Submission in_its_precision(Network& network, Submission submission);
 
 }  // namespace harrow

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/seed.h"
@@ -41,19 +40,15 @@ void randomize_checks(Plan& plan, const LeafFile& leaf_file) {
   if (plan.checks.assurance == Assurance::kMeasured) plan.checks.seed = seed_of_leaves(leaf_file);
 }
 
-void suit_checks_to_cluster(Plan& plan, const Planning& planning) {
-  if (active_format() < 9 && !planning.profile_for(1).embedded) keep_runs_of_format_8(plan.checks);
-}
-
 }  // namespace
 
 PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, const Submission& given,
                         const Planning& planning) {
-  const bool has_wide_remedy = may_go_wide(network, given, planning);
+  const bool has_wide_remedy = may_go_wide(network, given);
   // A check's estimate covers the rounding of the entries, and a certificate does not.
   const bool tries_proof = !given.constraints.exact && !given.constraints.unproved &&
                            !may_have_rounded_entries(network, given);
-  const Submission submission = in_its_precision(network, given, planning);
+  const Submission submission = in_its_precision(network, given);
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
   if (submission.plan.is_sweep()) {
     Plan plan = prepare_sweep(network, leaf_file, submission, planning);
@@ -66,7 +61,6 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
     };
     Plan plan = prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
     if (leaf_file) randomize_checks(plan, leaf_file->with_identity(plan.leaf_identity));
-    suit_checks_to_cluster(plan, planning);
     return {std::move(plan)};
   }
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
@@ -82,7 +76,6 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
   randomize_checks(job.plan, *leaf_file);
   if (tries_proof) certify_if_cheaper(job, *leaf_file, submission, planning);
   if (!submission.constraints.exact) narrow_if_faster(job, leaf_file->path, planning);
-  suit_checks_to_cluster(job.plan, planning);
   HARROW_CHECK(is_wide(job.plan.program.element) == submission.constraints.wide);
   require_within(submission.constraints, job.plan);
   if (has_wide_remedy && !job.if_in_doubt) job.if_in_doubt = wide_after(job.plan);

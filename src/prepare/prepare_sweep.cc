@@ -6,11 +6,6 @@ namespace harrow {
 
 Plan prepare_sweep(const Network& network, const std::optional<LeafFile>& leaf_file,
                    Submission submission, const Planning& planning) {
-  if (!planning.may_use_parts) {  // That is so just while a cluster has a node of format 8.
-    throw Refused(
-        "readings and eigenvalues need format 9 on every node; submit this job once the upgrade is "
-        "done");
-  }
   PlanRequest& request = submission.plan;
   if (request.environments || request.path || !request.sliced_indices.empty() ||
       request.min_slices > 1 || request.max_width || request.symmetry == true) {

@@ -37,7 +37,6 @@ class Chooser {
         options_(plan_options(submission.plan, given)) {
     options_.share = planning.share;
     options_.search_memory = planning.memory;
-    options_.may_use_parts = planning.may_use_parts;
   }
 
   std::optional<RealForm> choose(RealForm merged, LeafReader& leaves, Bytes memory) {

@@ -335,11 +335,6 @@ void keep_runs(Checks& checks, std::uint32_t most) {
     checks.loud_run = std::min(checks.loud_run, LoudRun::kIfAmplified);
 }
 
-void keep_runs_of_format_8(Checks& checks) {
-  std::erase(checks.runs, Rounding::kLoud);
-  checks.loud_run = LoudRun::kNever;
-}
-
 Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_runs,
                     const RunSums& sums, const Path& leaf_file, const Path& result_file,
                     const Path& scratch_file) {

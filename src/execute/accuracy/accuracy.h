@@ -48,8 +48,6 @@ Checks shifted_checks(const Plan& plan, const AccuracyGoal& goal);
 // alarm. At least least_runs() must be kept.
 std::uint32_t least_runs(const Checks& checks);
 void keep_runs(Checks& checks, std::uint32_t most);
-// For a cluster that still has such nodes. They know no loud runs.
-void keep_runs_of_format_8(Checks& checks);
 
 struct Conclusion {
   ResultSummary summary;

@@ -9,6 +9,12 @@
 namespace harrow {
 namespace {
 
+Checks as_stored_by_format_8(Checks checks) {
+  std::erase(checks.runs, Rounding::kLoud);
+  checks.loud_run = LoudRun::kNever;
+  return checks;
+}
+
 Checks measured(AccuracyGoal goal = {}) {
   return choose_checks({}, std::nullopt, goal);
 }
@@ -99,7 +105,7 @@ TEST(Verdict, OneLuckyRunDoesNotOverruleTheRunningEstimateButSeveralDo) {
   EXPECT_EQ(outcome(checks, 1e-15), std::pair(Inexactness::kNone, std::size_t{8}));
   EXPECT_EQ(outcome(checks, 1e-8), std::pair(Inexactness::kNone, std::size_t{8}));
   EXPECT_EQ(outcome(checks, 1e3), std::pair(Inexactness::kCancellation, std::size_t{3}));
-  keep_runs_of_format_8(checks);
+  checks = as_stored_by_format_8(checks);
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{7}));
 }
 
@@ -114,7 +120,7 @@ TEST(Verdict, AnAmplifiedResultPassesOnlyAfterItsLoudRun) {
   EXPECT_EQ(outcome(checks, INFINITY), std::pair(Inexactness::kCancellation, std::size_t{3}));
   keep_runs(checks, least_runs(checks));
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kCancellation, std::size_t{2}));
-  keep_runs_of_format_8(checks);
+  checks = as_stored_by_format_8(checks);
   EXPECT_EQ(outcome(checks, 0), std::pair(Inexactness::kNone, std::size_t{2}));
 }
 

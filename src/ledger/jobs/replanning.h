@@ -11,9 +11,6 @@
 
 namespace harrow {
 
-// An older node would keep no submission in the archive, and let no job wait for a plan.
-inline constexpr std::uint32_t kFormatOfReplanning = 9;
-
 // A job that needs a plan, as it was read.
 struct PlanWanted {
   JobRecord record;  // It has a `submission`, unless its plan is outdated.

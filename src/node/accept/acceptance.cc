@@ -7,7 +7,6 @@
 #include "base/confinement.h"
 #include "base/counters.h"
 #include "base/file_chunks.h"
-#include "base/version.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
 #include "ledger/nodes/census.h"
@@ -237,45 +236,21 @@ JobId Acceptance::find_or_create(const Upload& upload, const Submission& submiss
   if (!upload.caller.administrator) require_share_for_job(parts_.ledger, submission.owner);
   const TemporaryFolder folder(parts_.disk.scratch_path().parent_path());
   PlannedJob planned = planner_.prepare(upload, submission, folder.path(), stop);
-  const auto fallback = provide_for_doubt(planned, upload, submission, stop);
+  // The job keeps its submission, to be planned again.
+  planned.job.record.submission = {.checksum = upload.checksum,
+                                   .by_administrator = upload.caller.administrator,
+                                   .if_in_doubt = planned.if_in_doubt,
+                                   .accepted_by = planned.cluster,
+                                   .following = planned.following,
+                                   .may_hide_rounding = upload.may_hide_rounding};
+  planned.job.storage += upload.options.size() + upload.body->size();
   if (!upload.caller.administrator) {  // To spare the disks. Again the commit decides.
     const auto earlier = require_storage_for_job(parts_.ledger, planned.job, planned.capacity);
     if (earlier) return repeat(*earlier, upload, submission, stop);
   }
   const JobId id = planned.job.record.id;
-  const JobId accepted = store_and_commit(std::move(planned), fallback, upload, stop);
+  const JobId accepted = store_and_commit(std::move(planned), upload, stop);
   return accepted == id ? id : repeat(accepted, upload, submission, stop);
-}
-
-// The job keeps its submission, to be planned again. During the upgrade from format 8 it cannot,
-// so the plan that it may need is made at once, and returned.
-std::optional<PlannedJob> Acceptance::provide_for_doubt(PlannedJob& planned, const Upload& upload,
-                                                        Submission submission,
-                                                        std::stop_token stop) {
-  NewJob& job = planned.job;
-  if (active_format() >= kFormatOfReplanning) {
-    job.record.submission = {.checksum = upload.checksum,
-                             .by_administrator = upload.caller.administrator,
-                             .if_in_doubt = planned.if_in_doubt,
-                             .accepted_by = planned.cluster,
-                             .following = planned.following,
-                             .may_hide_rounding = upload.may_hide_rounding};
-    job.storage += upload.options.size() + upload.body->size();
-    return std::nullopt;
-  }
-  if (!planned.if_in_doubt) return std::nullopt;
-  submission.constraints = *planned.if_in_doubt;
-  const Path folder = planned.folder / "fallback";
-  std::filesystem::create_directory(folder);
-  try {
-    PlannedJob second = planner_.prepare(upload, submission, folder, std::move(stop));
-    second.job.record.id = job.record.id;
-    job.fallback = {.record = second.job.record};
-    job.storage += second.storage_of_plan;
-    return second;
-  } catch (const Refused&) {
-    return std::nullopt;
-  }
 }
 
 // Every way of answering with an earlier job leads through here.
@@ -306,18 +281,15 @@ JobId Acceptance::repeat(const JobId& earlier, const Upload& upload, const Submi
   return earlier;
 }
 
-JobId Acceptance::store_and_commit(PlannedJob planned, const std::optional<PlannedJob>& fallback,
-                                   const Upload& upload, std::stop_token stop) {
+JobId Acceptance::store_and_commit(PlannedJob planned, const Upload& upload, std::stop_token stop) {
   NewJob& job = planned.job;
   const JobId id = job.record.id;
   NewFiles files(parts_, id, std::move(stop));
   const AcceptanceMark mark(marks_, id, parts_.self());
   files.put_plan(planned, job.leaves, job.plan);
-  if (fallback) files.put_plan(*fallback, job.fallback->leaves, job.fallback->plan);
-  if (job.record.submission) files.put_submission(upload, planned.folder, job.submission);
+  files.put_submission(upload, planned.folder, job.submission);
   const Condition holders_stay = files.holders_stay();
   job.record.accepted_at = wall_now();
-  if (job.fallback) job.fallback->record.accepted_at = job.record.accepted_at;
   const JobId accepted = create_for(
       upload.caller, parts_.ledger, planned,
       {.conditions = {mark.stands(), holders_stay}, .deletes = {job_keys::unaccepted(id)}});

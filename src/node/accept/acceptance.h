@@ -43,15 +43,12 @@ class Acceptance {
   PlannedJob lay_out_again(const PlanWanted& wanted, const JobPlanner::OlderJob& running,
                            const Upload& request, const Path& folder, std::stop_token stop) const;
   void replace_plan(const PlanWanted& wanted, const PlannedJob& planned, std::stop_token stop);
-  std::optional<PlannedJob> provide_for_doubt(PlannedJob& planned, const Upload& upload,
-                                              Submission submission, std::stop_token stop);
   JobId commit_instant(NewJob job, const Upload& upload, const Submission& submission,
                        ReadAhead& ledger, std::stop_token stop);
   JobId find_or_create(const Upload& upload, const Submission& submission, std::stop_token stop);
   JobId repeat(const JobId& earlier, const Upload& upload, const Submission& submission,
                std::stop_token stop) const;
-  JobId store_and_commit(PlannedJob planned, const std::optional<PlannedJob>& fallback,
-                         const Upload& upload, std::stop_token stop);
+  JobId store_and_commit(PlannedJob planned, const Upload& upload, std::stop_token stop);
 
   const NodeConfig& config_;
   const NodeParts& parts_;

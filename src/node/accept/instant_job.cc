@@ -4,7 +4,6 @@
 
 #include "base/counters.h"
 #include "base/scratch_volume.h"
-#include "base/version.h"
 #include "execute/embedded.h"
 #include "execute/samples/records.h"
 #include "execute/sum_file.h"
@@ -43,8 +42,6 @@ Plan plan_briefly(const Network& network, const PlanRequest& request, const Clus
 
 void require_instant(const PreparedJob& job) {
   if (may_well_begin_again(job.if_in_doubt)) throw Refused("it may need a second plan");
-  if (precision_of(job.plan) == Precision::kWide && active_format() < kFormatOfWideNumbers)
-    throw Refused("an older node could not serve its result");
   if (result_file_size(job.plan) > schedule::kInlineBytes) {
     throw Refused("its result is too large for the ledger");
   }

@@ -4,7 +4,6 @@
 
 #include "base/random.h"
 #include "base/rest.h"
-#include "base/version.h"
 #include "ledger/jobs/status.h"
 #include "node/survey/probes.h"
 #include "node/survey/tunables.h"
@@ -66,7 +65,7 @@ std::vector<Rates> Surveyor::survey(const Group& group, std::stop_token stop) co
   Survey survey{.name = "survey-" + random_hex(8),
                 .link_time = one_host ? kLoopbackTime : kNetworkTime,
                 .most_load = one_host ? kMostLoopbackLoad : kMostNetworkLoad};
-  if (!one_host && active_format() >= 9) survey.meeting_time = kMeetingTime;
+  if (!one_host) survey.meeting_time = kMeetingTime;
   for (const NodeProfile* node : group) survey.members.push_back(Address::parse(node->address));
   const auto part_of = [&](std::size_t rank) {
     Survey part = survey;

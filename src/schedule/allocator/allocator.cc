@@ -4,7 +4,6 @@
 
 #include "base/deadline.h"
 #include "base/hang_detection/watched_thread.h"
-#include "base/version.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/nodes/keys.h"
 #include "ledger/nodes/live_nodes.h"
@@ -43,10 +42,9 @@ class MarkedNodes {
   Follower<Record, NodeId> follower_;
 };
 
-// Not while a job's coordinator may be of format 8, and would form no gang of the nodes it got.
 std::shared_ptr<const Queue> with_floors_lowered(std::shared_ptr<const Queue> queue) {
   const auto is_stored = [](const auto& job) { return has_wish_for_a_floor(job.second.shape); };
-  if (!queue || active_format() < 9 || std::ranges::none_of(*queue, is_stored)) return queue;
+  if (!queue || std::ranges::none_of(*queue, is_stored)) return queue;
   auto lowered = std::make_shared<Queue>(*queue);
   for (auto& [job, entry] : *lowered) entry.shape = with_floor_lowered(entry.shape);
   return lowered;
