@@ -11,6 +11,14 @@
 namespace harrow {
 namespace {
 
+// Holds a spill up for far longer than a stage takes here, as a busy disk would.
+struct SlowDisk : SpillPacer {
+  bool admit() override {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    return true;
+  }
+};
+
 // Asks for a checkpoint after about every second stage, and leaves it pinned while the work goes
 // on. Its stages are mostly as short as they can be.
 struct StageSupervisor : EagerSupervisor {
@@ -23,6 +31,12 @@ struct StageSupervisor : EagerSupervisor {
     return wanted && ++looks % 2 == 1 ? Wish::kDue : Wish::kNone;
   }
 
+  void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
+    if (is_held_up) taken->pace_spills(std::make_shared<SlowDisk>());
+    EagerSupervisor::captured(position, std::move(taken));
+  }
+
+  bool is_held_up = false;
   std::uint32_t from_operation = 0;
   unsigned stages = 0, looks = 0;
 };
@@ -47,7 +61,10 @@ class Stages : public ExecutorTest {
                                             std::uint32_t from_operation = 0) {
     std::filesystem::remove(task.sum_file);
     std::vector<StageSupervisor>& members = gangs_.emplace_back(size);
-    for (StageSupervisor& member : members) member.from_operation = from_operation;
+    for (StageSupervisor& member : members) {
+      member.from_operation = from_operation;
+      member.is_held_up = holds_readers_up_;
+    }
     run_gang(problem, plan, members, {task});
     std::vector<FileCheckpoint> checkpoints;
     for (const auto& [position, file] : members.front().captures) {
@@ -66,6 +83,7 @@ class Stages : public ExecutorTest {
             .labels = {"i", "k", "j"}};
   }
 
+  bool holds_readers_up_ = false;
   std::deque<std::vector<StageSupervisor>> gangs_;  // They own the captures' files.
 };
 
@@ -129,6 +147,34 @@ TEST_F(Stages, NeitherStagesNorAChangeOfGangAlterABitOfAResultOrOfItsCheck) {
       }
     }
   }
+}
+
+// The last stage of a phase packs what the earlier ones have held, where it lies.
+TEST_F(Stages, AGangThatSends48BitsLeavesACaptureAsItWasWhileItsReaderIsHeldUp) {
+  const layout::Example strip = layout::strip_example(6, 3, 4);
+  Problem problem(strip.network);
+  Plan plan = with_times(
+      make_plan(strip.network, {.nodes = 3}, {.path = strip.path, .gang_size = 3}), Seconds{1});
+  ASSERT_FALSE(has_multiply(plan.program));  // The order of its terms depends on the gang.
+  plan.checks.narrow = true;
+  RangeTask task = all_ranges(problem, plan)[0];
+  run_gang(problem, plan, 3, {task});
+  const std::string expected = read_file(task.sum_file);
+  holds_readers_up_ = true;
+  int resumed = 0;
+  for (std::uint32_t from = 0; from < plan.program.operations.size(); ++from) {
+    const auto* phase = std::get_if<Phase>(&plan.program.operations[from].action);
+    if (!phase || phase->block_modes.empty()) continue;
+    task.resume_from = nullptr;
+    for (FileCheckpoint& taken : run_in_stages(problem, plan, 3, task, from)) {
+      if (taken.at.operation != from) break;
+      task.resume_from = &taken;
+      run_gang(problem, plan, 2, {task});
+      EXPECT_TRUE(read_file(task.sum_file) == expected);
+      ++resumed;
+    }
+  }
+  EXPECT_GE(resumed, 3);
 }
 
 TEST_F(Stages, AShortOperationIsNotCut) {

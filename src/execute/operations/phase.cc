@@ -273,7 +273,12 @@ void CompiledPhase::execute_and_exchange() {
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Undelivered* own = nullptr;
-    threads.exclusively([&] { own = &(undelivered[block] = {take_held(block)}); });
+    threads.exclusively([&] {
+      own = &(undelivered[block] = {take_held(block)});
+      if (!context_.plan.checks.narrow) return;
+      // They are packed in place, and a checkpoint may still be reading them.
+      for (const Piece& piece : own->pieces) context_.values.pool().await_unpinned(piece.elements);
+    });
     if (own->pieces.empty()) compute_pieces(block, scratch, threads, exchange, own->pieces);
     exchange.narrow_if_planned(block, own->pieces);
     threads.exclusively([&] {
