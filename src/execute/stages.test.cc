@@ -24,11 +24,11 @@ struct SlowDisk : SpillPacer {
 struct StageSupervisor : EagerSupervisor {
   Seconds patience_for_a_place() override { return Seconds{0}; }
   Seconds least_stage_time(const Position&) override {
-    return Seconds{++stages % 3 == 0 ? 1e-4 * (1 + stages % 7) : 0};
+    return Seconds{!is_held_up && ++stages % 3 == 0 ? 1e-4 * (1 + stages % 7) : 0};
   }
   Wish overdue_checkpoint_wish(const Position& at) override {
     const bool wanted = at.within.begun() && at.operation >= from_operation && captures.size() < 8;
-    return wanted && ++looks % 2 == 1 ? Wish::kDue : Wish::kNone;
+    return wanted && (is_held_up || ++looks % 2 == 1) ? Wish::kDue : Wish::kNone;
   }
 
   void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
@@ -36,7 +36,7 @@ struct StageSupervisor : EagerSupervisor {
     EagerSupervisor::captured(position, std::move(taken));
   }
 
-  bool is_held_up = false;
+  bool is_held_up = false;  // Then it asks after every stage, and all are short.
   std::uint32_t from_operation = 0;
   unsigned stages = 0, looks = 0;
 };
@@ -151,7 +151,7 @@ TEST_F(Stages, NeitherStagesNorAChangeOfGangAlterABitOfAResultOrOfItsCheck) {
 
 // The last stage of a phase packs what the earlier ones have held, where it lies.
 TEST_F(Stages, AGangThatSends48BitsLeavesACaptureAsItWasWhileItsReaderIsHeldUp) {
-  const layout::Example strip = layout::strip_example(6, 3, 4);
+  const layout::Example strip = layout::strip_example(6, 5, 4);
   Problem problem(strip.network);
   Plan plan = with_times(
       make_plan(strip.network, {.nodes = 3}, {.path = strip.path, .gang_size = 3}), Seconds{1});
