@@ -22,12 +22,16 @@ paths:
       parameters:
         - name: Idempotency-Key
           in: header
-          description: One owner's submissions with one key make one job, whichever nodes they reach. If the key's job has another network, name, accuracy or choice of `environments` or `whole_tensors`, the answer is 400.
+          description: One owner's submissions with one key make one job, whichever nodes they reach. If the key's job has another network, name, accuracy or choice of `environments` or `whole_tensors`, the answer is 400. So it is if only this network is `doubles_only`.
           schema: {type: string, maxLength: 200}
         - name: Harrow-Call
           in: header
           description: A random text, the same in all attempts to send one submission and never used again. It needs an Idempotency-Key. An attempt that arrives after its job has been deleted then gets 404, and creates nothing.
           schema: {type: string}
+        - name: Harrow-Part
+          in: header
+          description: With `true`, the job is listed as a `part`.
+          schema: {enum: ["true", "false"]}
         - name: Harrow-SHA256
           in: header
           description: The digest of the whole body.
@@ -575,12 +579,13 @@ components:
 
     Job:
       type: object
-      required: [id, name, owner, priority, tolerance, state, reason, starts_in_seconds, seconds_left, submitted_at,
+      required: [id, name, part, owner, priority, tolerance, state, reason, starts_in_seconds, seconds_left, submitted_at,
                  accepted_at, started_at, ended_at, slices_done, slices_total, steps_done, steps_total, coordinator,
                  fraction_done, gangs, duplicates, plan, stats, result]
       properties:
         id: {type: string}
         name: {type: string}
+        part: {type: boolean, description: "Its value is not an answer, since its client makes one of it, as Python's `expectations` does. It was submitted with Harrow-Part, or its name ends in \" (part)\"."}
         owner: {type: string}
         priority: {type: integer}
         tolerance: {type: number}
@@ -684,9 +689,15 @@ components:
     Result:
       description: The value is the mantissa, which has a route of its own, times 2^exp2.
       type: object
-      required: [shape, dtype, environments, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
+      required: [kind, shape, dtype, environments, exp2, error_estimate, log2_error, assurance, inexact, inexact_cause, inexact_reason,
                  problems, samples, bytes, sha256, number, stats]
       properties:
+        kind:
+          enum: [value, samples, environments, readings, means, eigenvalues, null]
+          description: >-
+            What the result's route gives: a mantissa, the records of formats/samples.md, or for the last four the outputs of
+            formats/environments.md. `means` are readings with a legend, which are not yet the answer. Null for one of those four
+            that format 9 or older has accepted.
         shape: {type: array, items: {type: integer}}
         dtype: {enum: [float64, complex128], description: Real if no value in the network has an imaginary part.}
         environments: {type: integer, description: "So many follow the mantissa, or else so many eigenvalues, or earlier readings of a sweep (formats/environments.md). The error is then the worst of them all."}
@@ -730,7 +741,7 @@ components:
             axes: {type: array, items: {type: integer}, description: "Their places in the network's output. If that lacks the `sample_index`, the first size has none."}
             inexact: {type: integer, description: How many are inexact.}
         bytes: {type: integer, description: Of the mantissa.}
-        number: {type: [array, "null"], items: {type: number}, description: "If the shape is empty, the mantissa's real and imaginary parts."}
+        number: {type: [array, "null"], items: {type: number}, description: "The mantissa's real and imaginary parts, if it is the answer: the shape is empty, the kind is `value` or `environments`, and the job is no `part`."}
         sha256: {$ref: "#/components/schemas/Sha256"}
         stats: {$ref: "#/components/schemas/Stats"}
 

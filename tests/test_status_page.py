@@ -11,6 +11,7 @@ from selenium.common import JavascriptException
 import harrow
 
 from .browser import browser
+from .calls import CALLS
 from .support import PATIENCE_SECONDS, SANITIZED, eventually, request, submit_endless_job
 
 MARKUP = "<img src=x onerror=alert(1)><b>bold</b>"
@@ -107,6 +108,19 @@ def test_the_parts_of_an_observable_are_one_row_without_a_value(cluster, client,
 
     page.click(".sweep .line")
     assert page.wait_for(".sweep .job", "(part)") and not page.texts(".answer")
+
+
+@pytest.mark.parametrize(
+    ("kind", "shown"),
+    [("evolve", "means, which Python"), ("echo", "array of 4"), ("logarithm", "none of its own")],
+)
+def test_no_number_is_shown_that_is_not_the_answer(cluster, client, page, kind, shown):
+    CALLS[kind](client=client, owner=kind)
+    page.open(url_of(cluster), client.issue_token(kind).token)
+    page.wait_for(".job .line", "done")
+    assert all(text.startswith(shown) for text in page.texts(".answer"))
+    page.click(".job .line")
+    assert re.search(rf"Answer\s+{shown}", page.wait_for(".job .details"))
 
 
 def test_a_user_sees_only_their_own_jobs_until_their_token_is_revoked(cluster, client, page):

@@ -320,22 +320,6 @@ def test_the_command_prints_and_saves_all_digits(tmp_path):
     assert abs(value / Fraction(in_decimals(losing(0)).parts[0].item()) - 1) < 1e-26
 
 
-@pytest.mark.instant_and_queued
-def test_a_job_from_an_older_python_client_stays_in_doubles(cluster, client, tmp_path):
-    losing(12).save(tmp_path, "lossy")
-    body = (tmp_path / "lossy.npz").read_bytes()
-    headers = {"Authorization": f"Bearer {cluster.token}"}
-
-    def job_with(**more):
-        reply = request(cluster, "POST", "/v1/jobs", content=body, headers=headers | more)
-        return client.job(reply.json()["id"])
-
-    assert job_with().result(PATIENCE_SECONDS).precision == "wide"
-    with pytest.raises(harrow.Inexact) as alarm:
-        job_with(**{"Harrow-Request-Id": "1"}).result(PATIENCE_SECONDS)
-    assert alarm.value.result.precision == "double"
-
-
 def test_a_cluster_goes_on_wide_under_the_same_id_and_serves_plain_doubles(cluster, client):
     problem = losing(12)
     job = submit(client, problem)

@@ -33,7 +33,7 @@ from .options import (
     may_keep_low_parts,
     options_json,
 )
-from .parts import as_parts, key_of_part
+from .parts import Role, as_parts, further_job, with_key
 from .problems import checked_result
 from .records import from_json
 from .result import Result, Stats
@@ -123,9 +123,8 @@ def contract(
     numbers = itertools.count()
 
     def job(part: Network, own: dict[str, Any]) -> Result:
-        if client is not None:
-            own = own | {"idempotency_key": key_of_part(own["idempotency_key"], next(numbers))}
-        return contract_network(part, False, optimize, client, progress, **own)
+        with further_job(own, str(next(numbers)), Role.PART) as numbered:
+            return contract_network(part, False, optimize, client, progress, **numbered)
 
     with contextlib.nullcontext(options) if client is None else as_parts(options) as own:
         return errors.contract(network, own, job)
@@ -160,7 +159,9 @@ def contract_problems(
 ) -> Result:
     """Further jobs restore those that have lost their digits, as far as they can."""
     return contract_problems_by(
-        lambda part, own: _run_problems(part, optimize, client, progress, own), network, options
+        lambda part, own: _run_problems(part, optimize, client, progress, own),
+        network,
+        with_key(options, client),
     )
 
 
@@ -172,14 +173,12 @@ def _run_problems(
     options: dict[str, Any],
 ) -> Result:
     """If some are lost beside the largest, a second job gives each its own exponent."""
-    options = dict(options)
 
     def run_apart() -> Result | None:
         if apart := problems_as_samples(network):
-            if key := options.get("idempotency_key"):
-                options["idempotency_key"] = f"{key}/apart"
-            with contextlib.suppress(Refused):  # It may fit only in a form that samples lack.
-                result: Result = _run(apart, optimize, client, progress, options)
+            # It may fit only in a form that samples lack.
+            with contextlib.suppress(Refused), further_job(options, "apart", Role.WHOLE) as own:
+                result: Result = _run(apart, optimize, client, progress, own)
                 return result
         return None
 
@@ -218,7 +217,9 @@ def contract_many(
     if 0 in network.shape:
         raise Refused(f"a result of shape {network.shape} is empty, so there is no job to run")
     return contract_samples_by(
-        lambda part, own: _run(part, optimize, client, progress, own), network, options
+        lambda part, own: _run(part, optimize, client, progress, own),
+        network,
+        with_key(options, client),
     )
 
 

@@ -13,7 +13,7 @@ from .client.client import Client
 from .embedded import contract
 from .errors import Refused
 from .options import DEFAULT_TOLERANCE
-from .parts import as_parts
+from .parts import Role, as_parts, further_job, with_key
 from .result import Result
 from .symmetry.arrays import is_symmray
 from .values.doubles import largest, shifted
@@ -24,7 +24,6 @@ Term = list[Hashable]  # Labels, and at most one Ellipsis.
 _FROM_ANOTHER_PACKAGE = 2  # The `isbuiltin` of a type such as bfloat16.
 _HARMLESS_TO_INTEGERS = 0.01  # An error that rounding to a whole number is sure to remove.
 _LOG2_ERROR_OF_A_FALSE = -3  # A count within a few such errors of 0 is 0.
-_OPTIONS_OF_ONE_JOB = "name", "idempotency_key"
 
 
 def einsum(
@@ -73,6 +72,7 @@ def einsum(
         raise TypeError(f"as in numpy, einsum gives no {asked}; convert its result with `astype`")
     if asked.kind in "biuO" and are_integers:
         options.setdefault("atol", _HARMLESS_TO_INTEGERS)
+    options = with_key(options, client)
     is_part = client is not None and asked.kind == "b"  # Its job gives counts.
     with as_parts(options) if is_part else contextlib.nullcontext(options) as own:
         result = contract(arrays, inputs, output, optimize=optimize, client=client, **own)
@@ -136,23 +136,23 @@ def _truths(
     counts: Result, arrays: Any, inputs: list[Term], output: Term, options: dict[str, Any]
 ) -> Any:
     """Which counts are not 0. Those that the error of the largest hides are counted without it."""
-    dropped = (*_OPTIONS_OF_ONE_JOB, "path", "tolerance")
-    options = {name: one for name, one in options.items() if name not in dropped}
+    options = {name: one for name, one in options.items() if name not in ("path", "tolerance")}
     options["atol"] = _HARMLESS_TO_INTEGERS
     truths, open_ = np.zeros(counts.shape, bool), np.ones(counts.shape, bool)
-    is_recount = False
+    recounts = 0
     while True:
         entries = counts._released(with_zeros=True)._entries()
         are_true = (entries.mantissa != 0) & ~may_be_zero(entries)
         are_known = are_true | (entries.log2_errors + entries.exp2 < _LOG2_ERROR_OF_A_FALSE)
-        if is_recount and not are_known[open_].any():
+        if recounts and not are_known[open_].any():
             raise OverflowError(f"doubles do not show which of the counts {counts!r} are 0")
         truths |= open_ & are_true
         open_ &= ~are_known
         if not open_.any():
             return truths[()]
-        counts = contract([*arrays, open_], [*inputs, output], output, **options)
-        is_recount = True
+        recounts += 1
+        with further_job(options, f"recount/{recounts}", Role.ASIDE) as own:
+            counts = contract([*arrays, open_], [*inputs, output], output, **own)
 
 
 def _allowing_for_chance(result: Result, arrays: Any, tolerance: float | None) -> Result:
@@ -189,11 +189,13 @@ def _exact_if_small(
     def is_small(one: Result) -> bool:
         return bool(np.all(abs(one._with(_atol=None)) * (1 + one.error_estimate) < 2**53))
 
-    options = {name: one for name, one in options.items() if name not in _OPTIONS_OF_ONE_JOB}
-    sizes = [np.abs(np.asarray(array, float)) for array in arrays]
-    if not (is_small(result) and is_small(again(sizes, **options))):
+    if not is_small(result):
         return result
-    plain = again(arrays, **options | {"whole_tensors": True, "verify": True})
+    with further_job(options, "sizes", Role.ASIDE) as own:
+        if not is_small(again([np.abs(np.asarray(array, float)) for array in arrays], **own)):
+            return result
+    with further_job(options, "plain", Role.ASIDE) as own:
+        plain = again(arrays, **own | {"whole_tensors": True, "verify": True})
     plain = _allowing_for_chance(plain, arrays, options.get("tolerance"))
     return plain._as_exact()
 

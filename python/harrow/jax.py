@@ -29,7 +29,7 @@ from .network import (
     real_exponent,
 )
 from .options import DEFAULT_TOLERANCE, check_job_keywords, given_order, ssa_pairs
-from .parts import advising, as_parts
+from .parts import Role, as_parts, further_job, with_key
 from .result import Result
 from .samples import problem_indices
 from .values.doubles import largest, shifted
@@ -178,13 +178,12 @@ def _contract(
     def closed_environments(power: Any, closed: list[np.ndarray]) -> Result:
         """The last tensor closes the open indices."""
         order = _with_one_more_tensor(Structure(inputs, output, sizes), options)
-        waiting: Any = contextlib.nullcontext()
-        if options.get("client") is not None:  # The user's name and key are for the value.
-            order = order | {"name": None, "idempotency_key": None}
-            waiting = advising("A gradient cannot be picked up; client.jobs() lists its job.")
-        with waiting:
+        advice = "A gradient cannot be picked up; client.jobs() lists its job."
+        # One call may have many gradients, so each has a key of its own.
+        fresh = with_key(order, options.get("client"))
+        with further_job(fresh, "gradient", Role.ASIDE, advice) as own:
             values = dict(enumerate(closed))
-            return run(values, power, [*inputs, output], (), environments=True, **order)
+            return run(values, power, [*inputs, output], (), environments=True, **own)
 
     def pulled_back(values: dict[int, Any], power: Any, value: Any, cotangent: Any) -> Any:
         given = constants | values

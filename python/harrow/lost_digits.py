@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from .errors import Inexact, Refused
 from .network import Network, in_doubles_only
 from .options import DEFAULT_TOLERANCE, LEAST_TOLERANCE_OF_DOUBLES, plain_scalar
-from .parts import key_of_part
+from .parts import Role, further_job
 from .problems import CAUSES, reason_of_loss, which_problems
 from .result import Result, Stats, of_problems, weakest_assurance
 from .sample_results import Results
@@ -33,7 +33,7 @@ def contract_problems_by(job: Job, network: Network, options: dict[str, Any]) ->
         whole: Result = job(network, options)
         return whole
     try:
-        first: Result = job(in_doubles_only(network), options)
+        first = _in_doubles(job, network, options)
     except Inexact as alarm:
         if alarm.cause != "cancellation":
             raise
@@ -45,7 +45,7 @@ def contract_problems_by(job: Job, network: Network, options: dict[str, Any]) ->
     places = _places_to_redo(first._entries(), failed, axes)
     part = _taken(network, {network.structure.output[axis]: places[axis] for axis in axes})
     try:
-        return _merged(first, job(part, _in_wide(options)), failed, places, axes)
+        return _merged(first, _in_wide(job, part, options, Role.PART), failed, places, axes)
     except (Refused, Inexact):
         return first
 
@@ -57,10 +57,9 @@ def contract_samples_by(job: Job, network: Network, options: dict[str, Any]) -> 
     places = np.flatnonzero(verdicts == CAUSES.index("cancellation"))
     if not places.size or not _may_go_wide(network, options):
         return first
+    part = _taken(network, {network.structure.sample_index[0]: places})
     try:
-        second = job(
-            _taken(network, {network.structure.sample_index[0]: places}), _in_wide(options)
-        )
+        second = _in_wide(job, part, options, Role.PART)
     except Refused:
         return first
     records = first._records.copy()
@@ -78,17 +77,27 @@ def _may_go_wide(network: Network, options: dict[str, Any]) -> bool:
     return is_in_reach and options.get("precision") is None and not network.structure.doubles_only
 
 
-def _in_wide(options: dict[str, Any]) -> dict[str, Any]:
+def _in_doubles(job: Job, network: Network, options: dict[str, Any]) -> Result:
+    """Unless `submit` has already made the job of that key, which may go wide as a whole."""
+    result: Result
+    try:
+        result = job(in_doubles_only(network), options)
+    except Refused as refusal:
+        if not str(refusal).startswith("the idempotency key"):
+            raise
+        result = job(network, options)
+    return result
+
+
+def _in_wide(job: Job, network: Network, options: dict[str, Any], role: Role) -> Any:
     """What has lost its digits once is not taken on trust."""
-    wide = options | {"precision": "wide", "verify": options.get("verify") or None}
-    if key := options.get("idempotency_key"):
-        wide["idempotency_key"] = key_of_part(f"{key}/wide", 0)
-    return wide
+    with further_job(options, "wide/0" if role is Role.WHOLE else "lost", role) as own:
+        return job(network, own | {"precision": "wide", "verify": options.get("verify") or None})
 
 
 def _all_again(job: Job, network: Network, options: dict[str, Any], alarm: Inexact) -> Result:
     try:
-        second: Result = job(network, _in_wide(options))
+        second: Result = _in_wide(job, network, options, Role.WHOLE)
     except Refused as refusal:
         reason = f"{alarm.reason}; it does not fit in wide arithmetic: {refusal}"
         raise Inexact(alarm.result, alarm.cause, reason) from None

@@ -72,6 +72,7 @@ class JobStatus:
     ended_at: float | None
     inexact: bool  # It is done, and its result, or a problem in that, raises Inexact.
     assurance: str | None  # Of its result, once it is done.
+    part: bool = False  # A call makes its answer of this job, whose own value is not that answer.
 
     @property
     def ended(self) -> bool:
@@ -85,7 +86,8 @@ class JobStatus:
         gangs = {key: [GangStatus.from_json(gang) for gang in json[key]] for key in lists}
         result = json["result"] or {"inexact": False, "assurance": None}
         accuracy = {key: result[key] for key in ("inexact", "assurance")}
-        return from_json(cls, json | gangs | accuracy | {"plan": from_json(JobPlan, json["plan"])})
+        plan = {"plan": from_json(JobPlan, json["plan"])}
+        return from_json(cls, {"part": False} | json | gangs | accuracy | plan)
 
 
 @dataclass(frozen=True)

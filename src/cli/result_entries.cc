@@ -14,6 +14,9 @@ std::uint64_t product_of(const ResultEntries::Shape& shape) {
   return std::reduce(shape.begin(), shape.end(), std::uint64_t{1}, std::multiplies());
 }
 
+// Of a reading, in the table of docs/formats/environments.md. The first is its exponent.
+constexpr Bytes kWord = sizeof(std::uint64_t), kRowOfReading = 4 * kWord;
+
 // Serves small reads that lie near each other with one read of the file.
 class Window {
  public:
@@ -41,6 +44,8 @@ ResultEntries::ResultEntries(const nlohmann::json& summary, const File& file)
       element_bytes_(summary.at("dtype") == "float64" ? sizeof(double) : sizeof(Complex)),
       exp2_(summary.at("exp2")) {
   Shape of_record = summary.at("shape"), of_samples, places;
+  if (of_record.empty() && find_readings(summary.at("environments").get<std::uint64_t>() + 1))
+    return;
   Bytes stride = 0;
   if (const auto samples = summary.value("samples", nlohmann::json()); !samples.is_null()) {
     of_record.erase(of_record.begin());
@@ -71,6 +76,34 @@ ResultEntries::ResultEntries(const nlohmann::json& summary, const File& file)
   }
 }
 
+// The summary of an older job does not say its kind. But only a sweep has one number and one
+// verdict for each output.
+bool ResultEntries::find_readings(std::uint64_t outputs) {
+  if (outputs == 1) return false;
+  std::uint64_t words = 0;
+  file_.read(file_.size() - kWord, std::as_writable_bytes(std::span(&words, 1)));
+  if (words * kWord != outputs * kRowOfReading) return false;
+  const Bytes table = file_.size() - (words + 1) * kWord;
+  const Bytes end_of_verdicts = outputs * (element_bytes_ + kWord);
+  if (table < end_of_verdicts) return false;
+  shape_ = {outputs};
+  table_of_readings_ = table;
+  has_legend_ = table > end_of_verdicts;
+  return true;
+}
+
+void ResultEntries::for_each_reading(const Visit& visit) const {
+  Window of_table(file_), of_elements(file_);
+  for (std::uint64_t reading = 0; reading < count(); ++reading) {
+    const std::uint64_t output = (reading + 1) % count();  // The last reading comes first.
+    SampleHeads heads;
+    Complex mantissa;
+    of_table.read(table_of_readings_ + output * kRowOfReading, &heads.value.exp2, kWord);
+    of_elements.read(output * element_bytes_, &mantissa, element_bytes_);
+    visit(mantissa, heads);
+  }
+}
+
 ResultEntries ResultEntries::low_parts() const {
   ResultEntries low = *this;
   low.start_ = count() * element_bytes_;
@@ -82,6 +115,7 @@ std::uint64_t ResultEntries::count() const {
 }
 
 void ResultEntries::for_each(const Visit& visit) const {
+  if (table_of_readings_ > 0) return for_each_reading(visit);
   const Bytes head_bytes = choosing_axes_ > 0 ? sizeof(SampleHeads) : 0;
   Window of_heads(file_), of_elements(file_);
   SampleHeads heads;

@@ -1,4 +1,5 @@
 // Reads a result's file as the tensor that the user asked for, whether or not it ran as samples.
+// That of a sweep is the list of its readings.
 #pragma once
 
 #include <functional>
@@ -34,6 +35,8 @@ class ResultEntries {
   bool has_sample_axis() const { return has_sample_axis_; }
   const Shape& shape() const { return shape_; }
   std::uint64_t count() const;
+  // Whether they are readings that a legend has yet to make into an answer.
+  bool has_legend() const { return has_legend_; }
   // So many of the first axes choose a sample. Along the others, entries share their heads.
   std::size_t choosing_axes() const { return choosing_axes_; }
 
@@ -41,11 +44,16 @@ class ResultEntries {
   void for_each(const Visit& visit) const;
 
  private:
+  // Returns whether the file is a sweep's.
+  bool find_readings(std::uint64_t outputs);
+  void for_each_reading(const Visit& visit) const;
+
   const File& file_;
   Bytes start_ = 0, element_bytes_ = 0;
   std::int64_t exp2_ = 0;
   Shape shape_;
-  bool has_sample_axis_ = false;
+  bool has_sample_axis_ = false, has_legend_ = false;
+  Bytes table_of_readings_ = 0;  // Where it begins, if there is one.
   std::size_t choosing_axes_ = 0;
   // By axis, in bytes: from record to record, and within one. One of the two is 0.
   Shape record_strides_, element_strides_;

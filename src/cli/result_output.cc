@@ -131,7 +131,8 @@ bool print_json(json summary, const ResultEntries& entries, std::optional<std::i
   }
   summary["shape"] = entries.shape();
   summary["mantissa"] = mantissas;
-  if (!summary.value("number", json()).is_null()) summary["number"] = mantissas.at(0);
+  if (!summary.value("number", json()).is_null())
+    summary["number"] = entries.shape().empty() ? mantissas.at(0) : json();
   summary["exp2"] = exp2 ? json(*exp2) : exponents;
   fmt::print("{}\n", summary.dump());
   return !mantissas.is_null();
@@ -159,17 +160,6 @@ std::optional<std::int64_t> save_as_asked(const ResultEntries& entries,
   return exp2;
 }
 
-// See docs/formats/environments.md. Each output of a sweep has one number, one verdict and four
-// words of the table; any other output has more of the table.
-bool has_legend(const json& summary, const File& file) {
-  const auto outputs = summary.at("environments").get<std::uint64_t>() + 1;
-  const std::uint64_t of_number = summary.at("dtype") == "float64" ? 1 : 2;
-  std::uint64_t table = 0;
-  file.read(file.size() - sizeof table, std::as_writable_bytes(std::span(&table, 1)));
-  return table == 4 * outputs &&
-         file.size() > (table + outputs * (of_number + 1) + 1) * sizeof table;
-}
-
 ExitCode exit_code_of(const json& summary) {
   if (!summary.at("inexact").get<bool>()) return ExitCode::kSuccess;
   print_failure(summary.at("inexact_reason").get<std::string>());
@@ -188,12 +178,12 @@ ReportedResult report_result(const json& summary, const Path& result_file,
       throw Refused("the job was not asked for --environments");
     save_copy(file, output.environments_file);
   }
-  if (has_environments && !is_copied && has_legend(summary, file)) {
+  const ResultEntries entries(summary, file);
+  if (entries.has_legend() && !is_copied) {
     throw Refused(
         "this job's readings are not yet its answer: fetch it in Python, with client.job(), which "
         "makes its means of them, or save them with --out-readings");
   }
-  const ResultEntries entries(summary, file);
   const std::optional<std::int64_t> exp2 = save_as_asked(entries, output);
   if (!output.low_parts_file.empty() && has_low_parts(summary)) {
     save_entries(entries.low_parts(), exp2, output.low_parts_file);
@@ -205,7 +195,8 @@ ReportedResult report_result(const json& summary, const Path& result_file,
   if (output.format == Format::kText && !output.mantissa_file.empty() && exp2) {
     fmt::print("exp2: {}\n", *exp2);
   }
-  const bool has_value = is_printed || !output.npy_file().empty();
+  const bool lacks_digits = has_low_parts(summary) && output.low_parts_file.empty();
+  const bool has_value = output.npy_file().empty() ? is_printed : !lacks_digits;
   return {.code = exit_code_of(summary), .is_whole = is_copied || (has_value && !has_environments)};
 }
 

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/machine/machine.h"
+#include "embedded/result_json.h"
 #include "execute/embedded.h"
 #include "execute/kept_executors.h"
 #include "execute/lone_product.h"
@@ -92,7 +93,8 @@ JobStatus EmbeddedJob::run(const Unpack& unpack, const ScratchVolume& scratch,
   ClusterProfile planned_for = profile;
   if (!submission.plan.environments) planned_for.threads = 1;
   JobStatus job{.record = {.tolerance = submission.accuracy.tolerance,
-                           .log2_atol = submission.accuracy.log2_atol()}};
+                           .log2_atol = submission.accuracy.log2_atol(),
+                           .result_kind = result_kind_of(submission.plan)}};
   job.record.shape.runs = 0;
   const auto prepare = [&](Network network, const LeafFile& leaf_file, const Submission& asked) {
     const Bytes free = scratch.free_bytes();

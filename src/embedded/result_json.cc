@@ -31,6 +31,25 @@ json samples_json(const SampleVerdicts& samples) {
   return {{"shape", samples.shape}, {"axes", samples.axes}, {"inexact", samples.inexact}};
 }
 
+json kind_json(const JobStatus& job) {
+  if (job.result->accuracy.samples) return "samples";
+  switch (job.record.result_kind) {
+    case ResultKind::kValue:
+      return "value";
+    case ResultKind::kEnvironments:
+      return "environments";
+    case ResultKind::kReadings:
+      return "readings";
+    case ResultKind::kMeans:
+      return "means";
+    case ResultKind::kEigenvalues:
+      return "eigenvalues";
+    case ResultKind::kUnknown:
+      break;
+  }
+  return job.result->environments == 0 ? json("value") : json();
+}
+
 std::string reason_for_alarm(const JobStatus& job) {
   const Accuracy& accuracy = job.result->accuracy;
   std::string reason = explain_inexact(accuracy);
@@ -55,6 +74,17 @@ void describe_low_parts(const JobStatus& job, json& result) {
 
 }  // namespace
 
+ResultKind result_kind_of(const PlanRequest& request) {
+  if (request.asks_for_eigenvalues()) return ResultKind::kEigenvalues;
+  if (!request.legend.empty()) return ResultKind::kMeans;
+  if (!request.readings.empty()) return ResultKind::kReadings;
+  return request.environments ? ResultKind::kEnvironments : ResultKind::kValue;
+}
+
+bool begins_with_value(const JobStatus& job) {
+  return job.result->environments == 0 || job.record.result_kind == ResultKind::kEnvironments;
+}
+
 json stats_json(const JobStatus& job) {
   const JobCosts& costs = job.progress.costs;
   const WallTime now = wall_now();
@@ -76,7 +106,8 @@ json result_json(const JobStatus& job) {
   const JobResult& result = *job.result;
   const Accuracy& accuracy = result.accuracy;
   const bool inexact = accuracy.any_inexactness() != Inexactness::kNone;
-  json described{{"shape", result.shape},
+  json described{{"kind", kind_json(job)},
+                 {"shape", result.shape},
                  {"dtype", is_real(result.element) ? "float64" : "complex128"},
                  {"environments", result.environments},
                  {"exp2", result.exp2},

@@ -5,8 +5,15 @@
 #include <string>
 
 #include "ledger/jobs/status.h"
+#include "prepare/submission.h"
 
 namespace harrow {
+
+ResultKind result_kind_of(const PlanRequest& request);
+
+// Whether the first output of a job that is done is the value of its network. That of a sweep is
+// only its last reading.
+bool begins_with_value(const JobStatus& job);
 
 nlohmann::json stats_json(const JobStatus& job);
 

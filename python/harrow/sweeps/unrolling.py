@@ -82,11 +82,14 @@ def unrolled(
 
 def read_sweep(sweep: Sweep, options: dict[str, Any]) -> Result:
     """With one entry for each reading."""
-    result = contract(sweep.network, readings=sweep.readings, **options)
     if sweep.readings:
-        return result
-    entries = result._entries(lambda numbers: numbers[None])
-    return of_problems(entries, result.assurance, None)._with(
+        return contract(sweep.network, readings=sweep.readings, **options)
+    # The job has the axis too, for whoever picks it up.
+    *arrays, last = sweep.network.arrays
+    *inputs, labels = sweep.network.structure.inputs
+    network = as_network([*arrays, last[None]], [*inputs, ("reading", *labels)], ["reading"])
+    result = contract(in_doubles_only(network), **options)
+    return of_problems(result._entries(), result.assurance, None)._with(
         stats=result.stats, _atol=result._atol
     )
 

@@ -141,6 +141,16 @@ struct PlanNeed {
   bool operator==(const PlanNeed&) const = default;
 };
 
+// What the outputs of a job are. It is unknown for a job that format 9 or older has accepted.
+enum class ResultKind : std::uint8_t {
+  kUnknown,
+  kValue,
+  kEnvironments,
+  kReadings,
+  kMeans,  // Readings with a legend, which says how they give the answer.
+  kEigenvalues,
+};
+
 // Written at acceptance, and changed only with the job's plan.
 struct JobRecord {
   static constexpr std::size_t kFirstFields = 11;
@@ -163,6 +173,8 @@ struct JobRecord {
   // None for an instant job, and for one that was accepted before the cluster had format 9.
   std::optional<StoredSubmission> submission;
   std::optional<double> log2_atol;  // None if it has no `atol`, or an older release accepted it.
+  ResultKind result_kind = ResultKind::kUnknown;
+  bool is_part = false;  // Its client makes an answer of it, so its own value is not that answer.
 };
 
 // What a job that has no StoredSubmission goes on with, if its first plan leaves a doubt.

@@ -27,6 +27,7 @@ struct Envelope {
   bool may_be_instant = false;
   std::optional<JobId> job;
   bool may_hide_rounding = false;
+  bool is_part = false;
 };
 
 Upload upload_in(const HttpRequest& request) {
@@ -52,7 +53,8 @@ Upload upload_in(const HttpRequest& request) {
           .turn = envelope.turn,
           .may_be_instant = envelope.may_be_instant,
           .job = envelope.job,
-          .may_hide_rounding = envelope.may_hide_rounding};
+          .may_hide_rounding = envelope.may_hide_rounding,
+          .is_part = envelope.is_part};
 }
 
 }  // namespace
@@ -95,7 +97,8 @@ HttpCall PlannerService::call_for(const Upload& upload) {
                           upload.turn,
                           upload.may_be_instant,
                           upload.job,
-                          upload.may_hide_rounding};
+                          upload.may_hide_rounding,
+                          upload.is_part};
   HttpCall call{
       .to = Address::parse(upload.turn.address),
       .method = "POST",

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "base/file_chunks.h"
+#include "embedded/result_json.h"
 
 namespace harrow {
 namespace {
@@ -97,7 +98,9 @@ JobRecord record_of(const Submission& submission, const Upload& upload) {
           .priority = submission.priority,
           .tolerance = submission.accuracy.tolerance,
           .submitted_at = upload.arrived_at,
-          .log2_atol = submission.accuracy.log2_atol()};
+          .log2_atol = submission.accuracy.log2_atol(),
+          .result_kind = result_kind_of(submission.plan),
+          .is_part = upload.is_part};
 }
 
 }  // namespace harrow

@@ -28,6 +28,7 @@ struct Upload {
   std::optional<JobId>
       job;  // In place of a body: the job whose stored submission is to be planned.
   bool may_hide_rounding = false;  // See Submission.
+  bool is_part = false;            // See JobRecord.
 };
 
 // Throws Corrupt if this node's disk has damaged it. `taken` has been cut from the front of its

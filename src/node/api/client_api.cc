@@ -54,11 +54,18 @@ HttpRequest question_in(const HttpRequest& request) {
   return question;
 }
 
-// Those of format 8 and before give every request an id, and leave their library's name as the
-// agent.
-bool is_from_older_python_client(const HttpRequest& request) {
-  return header_or_empty(request, "user-agent").starts_with("python-httpx/") &&
-         !header_or_empty(request, "harrow-request-id").empty();
+// Those of format 8 and before do not mark the tensors that they have rounded, and misread newer
+// results. They submit with all these headers, and leave their library's name as the agent.
+void refuse_older_python_client(const HttpRequest& request) {
+  const auto is_given = [&](const char* name) { return !header_or_empty(request, name).empty(); };
+  if (header_or_empty(request, "user-agent").starts_with("python-httpx/") &&
+      std::ranges::all_of(std::array{"harrow-request-id", "harrow-call", "harrow-sha256"},
+                          is_given)) {
+    throw Refused(
+        "this Python client is too old for the cluster, which has release {}; upgrade the package "
+        "harrow-tn, or if this is a program of your own, give it a User-Agent",
+        own_version().text());
+  }
 }
 
 // And a submission of its call, which must also fit a header on its way to a planner.
@@ -282,6 +289,7 @@ JobStatus ClientApi::visible_job(const HttpRequest& request) const {
 }
 
 File ClientApi::open_upload(const HttpRequest& request) const {
+  refuse_older_python_client(request);
   if (header_or_empty(request, "idempotency-key").size() > kMaxNameLength) {
     throw Refused("an idempotency key may have at most {} characters", kMaxNameLength);
   }
@@ -304,7 +312,7 @@ void ClientApi::submit(const HttpRequest& request, const Reply& reply) {
       .sha256 = header_or_empty(request, "harrow-sha256").substr(0, kMaxNameLength),
       .arrived_at = wall_now(),
       .may_be_instant = takes_instant_jobs_ && request.upload->size() <= kMostInstantUpload,
-      .may_hide_rounding = is_from_older_python_client(request)};
+      .is_part = header_or_empty(request, "harrow-part") == "true"};
   submissions_.add(upload, request.abandoned, reply);
 }
 

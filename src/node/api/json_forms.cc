@@ -7,6 +7,7 @@
 #include "node/config.h"
 #include "node/tunables.h"
 #include "plan/cost/resuming.h"
+#include "prepare/job_parts.h"
 
 namespace harrow {
 namespace {
@@ -119,13 +120,19 @@ json seconds_left_json(const JobStatus& job) {
   return left ? json(left->count()) : json();
 }
 
+// The Python client of format 9 marks a part only by its name.
+bool is_part(const JobRecord& job) {
+  return job.is_part || job.name.ends_with(kSuffixOfPart);
+}
+
 json stored_result_json(const JobStatus& job) {
   const auto& [bytes, blob, fingerprint, vouched_for] = job.result->mantissa;
   json result = result_json(job);
   result["bytes"] = blob ? blob->size : bytes.size();
   result["sha256"] = (blob ? blob->digest : digest(bytes_of(bytes))).hex();
   const std::optional<Complex>& number = job.result->number;
-  result["number"] = number ? json{number->real(), number->imag()} : json();
+  const bool is_answer = number && begins_with_value(job) && !is_part(job.record);
+  result["number"] = is_answer ? json{number->real(), number->imag()} : json();
   return result;
 }
 
@@ -136,6 +143,7 @@ json job_json(const JobStatus& job, PeerLinks links, JobDetail detail) {
   const JobRecord& record = job.record;
   return {{"id", record.id.value},
           {"name", record.name},
+          {"part", is_part(record)},
           {"owner", record.owner},
           {"priority", record.priority},
           {"tolerance", record.tolerance},

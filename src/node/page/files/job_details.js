@@ -3,6 +3,8 @@ import { element, facts } from "./dom.js";
 import { DIGITS_IN_DETAILS, ROWS_SHOWN } from "./tunables.js";
 import { answer, bytes, clock, count, duration, flops, number } from "./words.js";
 
+const OF_A_PART = "none of its own: the Python call that submitted it makes one of its parts";
+
 function planFacts({ plan, slices_total, priority }) {
   return facts([
     ["Gang", `${count(plan.gang_size, "node")}, at least ${number(plan.min_nodes)}`],
@@ -51,7 +53,7 @@ export function jobDetails(job) {
     element("div", {}, element("h3", {}, "Plan"), planFacts(job)),
     element("div", {}, element("h3", {}, "Run"), runFacts(job)),
     facts([
-      ["Answer", job.result && answer(job.result, DIGITS_IN_DETAILS)],
+      ["Answer", job.part ? OF_A_PART : job.result && answer(job.result, DIGITS_IN_DETAILS)],
       ["Id", job.id],
       ["Coordinator", job.coordinator],
       ["Gangs", abridged(job.gangs.map(gangLine), "\n")],

@@ -56,7 +56,7 @@ function row(job, nodes, view) {
     "button",
     { class: "line", "data-job": job.id, "aria-expanded": chosen },
     nameCell(titleOf(job), job.owner),
-    job.result && !isPart(job)
+    job.result && !job.part
       ? element("span", { class: "answer" }, answer(job.result, DIGITS_IN_ROW))
       : progress(job.fraction_done),
     element("span", { class: "marks" }, marks(job, nodes)),

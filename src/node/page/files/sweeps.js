@@ -7,7 +7,7 @@ const NUMBERS = /(?:(?<![\w.])-)?\d+(?:\.\d+)?(?:e[-+]?\d+)?/g;
 
 const PART = " (part)"; // As in python/harrow/parts.py.
 
-/** Whether its value is not the answer, which the call that submitted it finishes. */
+/** Whether it is one of the parts of a call that has a name. */
 export const isPart = (job) => job.name.endsWith(PART);
 
 export const patternOf = (job) =>

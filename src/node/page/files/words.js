@@ -38,9 +38,17 @@ function decimal(mantissa, exp2, digits) {
   return `${Number(figures)}e${exponent > 0 ? "+" : ""}${exponent}`;
 }
 
+/** For a result that is not one number. */
+function outline({ kind, shape, environments }) {
+  if (shape.length) return `array of ${shape.join(" × ")}`;
+  if (kind === "readings") return `array of ${environments + 1}`;
+  return kind === "means" ? "means, which Python fetches" : "several values";
+}
+
 /** A result's value, without a real or imaginary part that is only the other's rounding error. */
-export function answer({ number: parts, shape, exp2, error_estimate }, digits) {
-  if (!parts) return `array of ${shape.join(" × ")}`;
+export function answer(result, digits) {
+  const { number: parts, exp2, error_estimate } = result;
+  if (!parts) return outline(result);
   const noise = Math.hypot(...parts) * Math.min(error_estimate ?? Infinity, LARGEST_HIDDEN_PART);
   const [real, imaginary] = parts.map((part) => (Math.abs(part) > noise ? part : 0));
   const text = (part) => decimal(part, exp2, digits);
