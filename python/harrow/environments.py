@@ -41,11 +41,12 @@ def read_environments(
         values = _as_readings(environments[:k], verdicts[:k], summary, _REMEDY_FOR_EIGENVALUES)
         if not environments[k:]:
             return values
-        verdicts = np.maximum(verdicts[:k], verdicts[k:])
+        verdicts = np.maximum(verdicts[:k], verdicts[k:])  # A result of format 9 has them apart.
         return values._with(vectors=_as_vectors(environments[k:], verdicts, summary))
     if verdicts.size:
-        readings = _as_readings([*environments, value], np.roll(verdicts, -1), summary)
-        return Legend.read(legend).means(readings) if legend.size else readings
+        verdicts = np.roll(verdicts, -1)
+        readings = _as_readings([*environments, value], verdicts, summary)
+        return Legend.read(legend).means(readings, verdicts) if legend.size else readings
     given = as_given(environments, structure)
     result = value._with(stats=Stats(summary["stats"]), labels=(), environments=given)
     result = result._with(precision=precision_of(summary))
@@ -72,15 +73,14 @@ def _as_readings(
 
 @quiet
 def _as_vectors(outputs: list[Result], verdicts: NDArray[Any], summary: dict[str, Any]) -> Result:
-    """Each has norm 1, and its largest entry is positive. An `atol` is for the eigenvalues."""
+    """Each has norm 1, and its largest entry is positive."""
     rows = np.array([one.mantissa for one in outputs]).reshape(len(outputs), -1)
     peaks = np.take_along_axis(rows, np.abs(rows).argmax(1)[:, None], 1)
     rows = rows / np.where(peaks == 0, 1, peaks)
     norms = np.maximum(np.linalg.norm(rows, axis=1, keepdims=True), 1)
     errors = np.array([[one.error_estimate] for one in outputs]) + _ROUNDING_OF_VECTORS
-    tolerance = math.inf if summary["tolerance"] is None else summary["tolerance"]
-    if summary["assurance"] != "unchecked":
-        verdicts = np.maximum(verdicts, ~(errors[:, 0] <= tolerance))
+    if atol := atol_of(summary):  # A result of format 9 may have passed only by that.
+        verdicts = np.maximum(verdicts, ~(np.log2(errors[:, 0]) <= atol.log2_tolerance))
     shape = (len(outputs), *outputs[0].shape)
     entries = normalised(rows / norms, 0, np.log2(errors / norms))
     failed = np.broadcast_to(verdicts[:, None] > 0, rows.shape).reshape(shape)

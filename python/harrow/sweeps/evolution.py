@@ -15,7 +15,6 @@ from .means import Legend
 from .unrolling import Layer, Sweep, as_count, read_sweep, unrolled
 
 MOST_SITES = 8  # Of a term. The engine holds its whole matrix.
-_SHARE_OF_TOLERANCE = 0.45  # A quotient has the errors of two readings, and its own rounding.
 _NORM = Term([((0,), np.eye(2))])
 
 
@@ -56,9 +55,7 @@ def job_of_means(
     sweep = unrolled(ket, layers, matrices, range(len(layers) + 1), last=zeros)
     are_real = all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms)
     legend = Legend(tolerance, are_real, [term.norm for term in terms], coefficients)
-    share = tolerance * _SHARE_OF_TOLERANCE
-    atol = share * min(term.norm or 1 for term in (_NORM, *terms))
-    return sweep, {"tolerance": share, "atol": atol, "legend": legend.numbers()}
+    return sweep, {"tolerance": legend.tolerance_of_readings(), "legend": legend.numbers()}
 
 
 def _as_layer(term: Term, qubits: range) -> Layer:

@@ -11,6 +11,7 @@
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/certified.h"
+#include "execute/accuracy/outputs.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/proved.h"
@@ -122,15 +123,31 @@ std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first
   return distances;
 }
 
+// Errors are relative to the largest element.
+std::string describe(const Evidence& evidence) {
+  const RunningErrors& running = evidence.running;
+  std::vector<std::string> found;
+  if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
+  if (running.underflow > 0) found.emplace_back("the answer underflowed");
+  if (running.amplified) found.emplace_back("its steps can greatly enlarge noise");
+  for (const double distance : evidence.distances)
+    found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
+  found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
+  return fmt::to_string(fmt::join(found, ", "));
+}
+
 // A job goes on while any output is in doubt, and ends with the accuracy of the worst.
-Conclusion judge_outputs(const Checks& checks, const std::vector<Evidence>& evidence,
+Conclusion judge_outputs(const Plan& plan, const std::vector<Evidence>& evidence,
                          ResultSummary answer, const Path& result_file) {
   std::vector<Accuracy> accuracies;
-  for (const Evidence& of_output : evidence) {
-    const AccuracyVerdict verdict = weigh(checks, of_output);
-    if (std::holds_alternative<NextRun>(verdict)) return {std::move(answer), verdict};
+  accuracies.reserve(evidence.size());
+  for (std::size_t i = 0; i < evidence.size(); ++i) {
+    const AccuracyVerdict verdict = weigh_output(plan, answer, i, evidence[i]);
+    if (const auto* next = std::get_if<NextRun>(&verdict))
+      return {std::move(answer), NextRun{next->run, describe(evidence[i])}};
     accuracies.push_back(std::get<Accuracy>(verdict));
   }
+  pass_on_failures(plan, answer, accuracies);
   if (!answer.environments.empty()) append_output_table(result_file, accuracies, answer);
   const auto badness = [](const Accuracy& accuracy) {
     return std::pair(accuracy.inexactness != Inexactness::kNone, accuracy.error_estimate);
@@ -144,19 +161,6 @@ void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,
   scale_result({file, inverses[0], inverse_of_leaf_phases(plan, run)}, result);
   for (std::size_t i = 1; i < inverses.size(); ++i)
     scale_result({file, inverses[i]}, result.environments[i - 1]);
-}
-
-// Errors are relative to the largest element.
-std::string describe(const Evidence& evidence) {
-  const RunningErrors& running = evidence.running;
-  std::vector<std::string> found;
-  if (running.unbalanced) found.emplace_back("the answer failed an audit or a seal");
-  if (running.underflow > 0) found.emplace_back("the answer underflowed");
-  if (running.amplified) found.emplace_back("its steps can greatly enlarge noise");
-  for (const double distance : evidence.distances)
-    found.push_back(fmt::format("a check is {:.1e} off", distance / evidence.largest));
-  found.push_back(fmt::format("the steps suggest {:.1e}", running.rounding / evidence.largest));
-  return fmt::to_string(fmt::join(found, ", "));
 }
 
 // Takes the result of `answer_run` as the answer, and weighs it by the later ones of `runs`.
@@ -225,21 +229,16 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     count_as(Rounding::kPerturbed, found);
   }
   wide::finish_result(plan, answer, result_file);
-  Conclusion conclusion = judge_outputs(plan.checks, evidence, std::move(answer), result_file);
+  Conclusion conclusion = judge_outputs(plan, evidence, std::move(answer), result_file);
   const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
   if (problems && whole && whole->inexactness == Inexactness::kNone) {
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
+    if (auto* next = std::get_if<NextRun>(&conclusion.verdict))
+      next->doubt = "it passes as a whole, but not in each problem";
   }
   if (auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict)) {
     accuracy->precision = precision_of(plan);
     accuracy->has_low_parts = wide::gives_low_parts(plan);
-  }
-  if (auto* next = std::get_if<NextRun>(&conclusion.verdict)) {
-    const auto doubted = std::ranges::find_if(evidence, [&](const Evidence& own) {
-      return std::holds_alternative<NextRun>(weigh(plan.checks, own));
-    });
-    next->doubt = doubted != evidence.end() ? describe(*doubted)
-                                            : "it passes as a whole, but not in each problem";
   }
   return conclusion;
 }

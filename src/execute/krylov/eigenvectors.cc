@@ -6,6 +6,10 @@
 namespace harrow::krylov {
 namespace {
 
+// Roundings leave the copies of one eigenvalue within so many of their radii. Physical rows have
+// shown up to 206: journal/bugs/F9-K4-each-output-has-its-own-goal.md.
+constexpr double kRadiiOfCopies = 512;
+
 // The places of the eigenvalues that count as equal to it.
 std::vector<std::uint32_t> copies_of(Complex value, double tie, std::span<const Complex> values) {
   std::vector<std::uint32_t> places;
@@ -23,14 +27,17 @@ double gap_beside(Complex value, std::size_t copies, std::span<const Complex> va
   return copies < distances.size() ? distances[copies] : INFINITY;
 }
 
-// Of the first so many Schur vectors. Beyond a tie they are a Jordan chain, and no eigenvectors.
-double coupling_within(const Schur& form, std::uint32_t count) {
-  double coupling = 0;
+// How far the row is from a multiple of the identity, on the first so many Schur vectors. If that
+// is more than roundings explain, they belong to distinct eigenvalues or to a Jordan chain.
+double unevenness_of(const Schur& form, std::uint32_t count) {
+  double most = 0;
   for (std::uint32_t column = 1; column < count; ++column) {
-    for (std::uint32_t row = 0; row < column; ++row)
-      coupling = std::max(coupling, std::abs(form.triangle(row, column)));
+    for (std::uint32_t row = 0; row < column; ++row) {
+      most = std::max({most, std::abs(form.triangle(row, column)),
+                       std::abs(form.values[row] - form.values[column])});
+    }
   }
-  return coupling;
+  return most;
 }
 
 Matrix adjoint(const Matrix& matrix) {
@@ -70,6 +77,7 @@ std::vector<Eigenvector> eigenvectors_of(const Search& search, const Goal& goal,
   // The locked vectors have converged, and so have all if they span the whole space.
   const std::uint32_t known = search.size == goal.dimension ? search.size : search.locked;
   const Schur converged = form_of(known), all = form_of(search.size);
+  const std::vector<double> radii = search.radii(search.values, Dither());
   for (std::uint32_t i = 0; i < search.settled; ++i) {
     const Complex value = search.values[i];
     const double tie = tie_at(std::abs(value), goal, search.scale);
@@ -79,7 +87,7 @@ std::vector<Eigenvector> eigenvectors_of(const Search& search, const Goal& goal,
     if (rank >= copies.size()) continue;
     Schur form = converged;
     const std::uint32_t count = form.bring_forward(copies);
-    if (coupling_within(form, count) > tie) continue;
+    if (unevenness_of(form, count) > std::min(tie, kRadiiOfCopies * radii[i])) continue;
     const Matrix space = form.vectors.part(0, 0, known, count);
     Matrix own =
         space * last_orthonormal_column(adjoint(space) * guides.part(0, 0, known, rank + 1));

@@ -2,17 +2,15 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numeric>
 #include <ranges>
 
 #include "base/error.h"
 #include "execute/krylov/clusters.h"
 #include "execute/krylov/exclusion.h"
+#include "execute/krylov/places.h"
 
 namespace harrow::krylov {
 namespace {
-
-using Places = std::vector<std::uint32_t>;
 
 // Shares of the tolerance. A check must agree with the answer 1,024 times better than that. Its own
 // residual is smaller again, so that the two cannot share an error.
@@ -24,8 +22,8 @@ constexpr double kLoosestTolerance = 1e-4;
 constexpr double kLoosestToleranceForVectors = 1e-10;
 // Shares of the scale, below which roundings decide.
 constexpr double kLeastResidual = 0x1p-50, kLeastTie = 0x1p-48;
-// Among equal moduli the larger real part comes first, and then the larger imaginary part.
-constexpr double kWeightOfImaginary = 0x1p-10;
+// A share of the modulus. No tolerance asks for a narrower tie.
+constexpr double kNarrowestTie = 0x1p-46;
 
 // A look at the exclusion takes longer with each root, and so is taken less often.
 constexpr std::size_t kRootsPerPause = 64;
@@ -34,10 +32,26 @@ constexpr std::size_t kRootsPerPause = 64;
 constexpr std::uint64_t kShakes = 2;
 constexpr double kPlacesOfShake = 256;
 
-std::vector<double> falling_moduli(Matrix matrix) {
+Matrix whole_projection(const Search& search) {
+  return search.projection.part(0, 0, search.size, search.size);
+}
+
+std::vector<Complex> shaken_values(const Search& search, const Dither& dither) {
+  Matrix shaken = whole_projection(search);
+  for (std::uint64_t place = 0; Complex & entry : shaken.entries) {
+    const double angle = static_cast<double>(dither.at(place++).seed) * 0x1p-54;
+    entry += std::polar(kPlacesOfShake * 0x1p-53 * search.scale, angle);
+  }
+  return Schur(std::move(shaken), /*is_real=*/false).values;
+}
+
+auto nearest_to(Complex value, std::vector<Complex>& others) {
+  return std::ranges::min_element(others, {}, [&](Complex one) { return std::abs(one - value); });
+}
+
+std::vector<double> falling_moduli(std::span<const Complex> values) {
   std::vector<double> moduli;
-  for (const Complex value : Schur(std::move(matrix), /*is_real=*/false).values)
-    moduli.push_back(std::abs(value));
+  for (const Complex value : values) moduli.push_back(std::abs(value));
   std::ranges::sort(moduli, std::greater());
   return moduli;
 }
@@ -51,6 +65,44 @@ double residual_at(double modulus, const Goal& goal, double scale) {
   const double share = (goal.is_check ? kResidualOfCheck : kResidualOfAnswer) *
                        (goal.gives_vectors ? kResidualForVectors : 1);
   return std::max(share * tolerance_of(goal) * modulus, kLeastResidual * scale);
+}
+
+// For each settled value: how far a last place of the scale may lift the modulus that has its rank.
+// That is also how a sensitive eigenvalue shows that roundings have pulled below the wanted ones,
+// and which all runs would otherwise overlook.
+std::vector<double> rises(const Search& search, const Schur& form, const Dither& dither) {
+  std::vector<double> most(search.settled);
+  const std::vector<double> before = falling_moduli(form.values);
+  const double places_of_column = kPlacesOfShake * std::sqrt(search.size);
+  for (std::uint64_t shake = 0; shake < kShakes; ++shake) {
+    const std::vector<double> after = falling_moduli(shaken_values(search, dither.at(shake)));
+    for (std::uint32_t i = 0; i < search.settled; ++i)
+      most[i] = std::max(most[i], (after.at(i) - before.at(i)) / places_of_column);
+  }
+  return most;
+}
+
+// The settled values, and then all other Ritz values that the search has seen since its last start.
+std::vector<Disc> discs_of(const Search& search, const Schur& form, const Dither& dither) {
+  std::vector<Complex> values(search.values.begin(), search.values.begin() + search.settled);
+  std::vector<Complex> others = form.values;
+  for (const Complex value : values) others.erase(nearest_to(value, others));
+  values.insert(values.end(), others.begin(), others.end());
+  std::vector<Disc> discs;
+  for (const double radius : search.radii(values, dither))
+    discs.push_back({values[discs.size()], radius});
+  for (const Complex root : search.discarded) discs.push_back({root});
+  return discs;
+}
+
+// The search's own tie, tie_at(), is wider where roundings decide. An `atol` permits that.
+Ties ties_of(const Goal& goal, double atol, double scale) {
+  const Tie promised = [share = std::max(kTie * tolerance_of(goal), kNarrowestTie)](
+                           double modulus) { return share * modulus; };
+  return {.promised = promised,
+          .permitted = [=](double modulus) { return std::max(promised(modulus), kTie * atol); },
+          .conjugate =
+              [=](double modulus) { return goal.is_real ? tie_at(modulus, goal, scale) : -1; }};
 }
 
 // One call of Search::advance().
@@ -96,23 +148,9 @@ class Step {
 
   double tie(double modulus) const { return tie_at(modulus, goal_, search_.scale); }
 
-  // By falling modulus. The first `favoured` win a tie with an equal value.
   Places ranked(const std::vector<Complex>& values, std::uint32_t favoured) const {
-    Places order(values.size());
-    std::iota(order.begin(), order.end(), 0);
-    const auto modulus = [&](std::uint32_t place) { return std::abs(values[place]); };
-    std::ranges::sort(order, std::greater(), modulus);
-    for (auto begin = order.begin(); begin != order.end();) {
-      const double most = modulus(*begin), slack = tie(most);
-      const auto end = std::find_if(
-          begin, order.end(), [&](std::uint32_t place) { return modulus(place) < most - slack; });
-      std::ranges::sort(begin, end, std::greater(), [&](std::uint32_t place) {
-        return values[place].real() + kWeightOfImaginary * values[place].imag() +
-               (place < favoured ? slack : 0);
-      });
-      begin = end;
-    }
-    return order;
+    const Tie ties = [this](double modulus) { return tie(modulus); };
+    return krylov::ranked(values, favoured, ties, kLeastTie * search_.scale);
   }
 
   // The active ones among the first `count`, as far as the basis has room to converge them.
@@ -243,37 +281,36 @@ void Search::start(double norm) {
   level = norm > 0 ? std::log(norm / kLeastOverlap) : INFINITY;
 }
 
-std::vector<double> Search::rises(const Dither& dither) const {
-  std::vector<double> most(values.size());
-  if (settled == 0) return most;
-  const Matrix own = projection.part(0, 0, size, size);
-  const std::vector<double> before = falling_moduli(own);
-  const double places_of_column = kPlacesOfShake * std::sqrt(size);
+std::vector<double> Search::radii(std::span<const Complex> ritz_values,
+                                  const Dither& dither) const {
+  std::vector<double> most(ritz_values.size(), 0x1p-53 * scale);
   for (std::uint64_t shake = 0; shake < kShakes; ++shake) {
-    Matrix shaken = own;
-    for (std::uint64_t place = 0; Complex & entry : shaken.entries) {
-      const double angle = static_cast<double>(dither.at(shake).at(place++).seed) * 0x1p-54;
-      entry += std::polar(kPlacesOfShake * 0x1p-53 * scale, angle);
+    std::vector<Complex> shaken = shaken_values(*this, dither.at(shake));
+    for (std::size_t i = 0; const Complex value : ritz_values) {
+      most[i] = std::max(most[i], std::abs(*nearest_to(value, shaken) - value) / kPlacesOfShake);
+      ++i;
     }
-    const std::vector<double> after = falling_moduli(std::move(shaken));
-    for (std::uint32_t i = 0; i < settled; ++i)
-      most[i] = std::max(most[i], (after.at(i) - before.at(i)) / places_of_column);
   }
   return most;
 }
 
-std::vector<double> Search::widths(const Goal& goal, double atol) const {
-  std::vector<double> found(values.size());
-  if (settled == 0) return found;
-  const Schur form(projection.part(0, 0, size, size), /*is_real=*/false);
-  for (std::uint32_t i = 0; i < settled; ++i) {
-    const double modulus = std::abs(values[i]);
+std::vector<double> Search::doubts(const Goal& goal, double atol, const Dither& dither) const {
+  if (settled == 0) return std::vector<double>(values.size());
+  const Schur form(whole_projection(*this), /*is_real=*/false);
+  std::vector<Disc> discs = discs_of(*this, form, dither);
+  for (Disc& disc : std::span(discs).first(settled)) {
+    const double modulus = std::abs(disc.value);
     const double allowed = std::max(goal.tolerance * modulus, atol);
-    found[i] = width_of_cluster(form, values[i],
-                                {.error = residual_at(modulus, goal, scale),
-                                 .tie = tie_at(modulus, goal, scale),
-                                 .tolerance = std::min(allowed, kLoosestTolerance * modulus)});
+    disc.width = width_of_cluster(form, disc.value,
+                                  {.error = residual_at(modulus, goal, scale),
+                                   .tie = tie_at(modulus, goal, scale),
+                                   .tolerance = std::min(allowed, kLoosestTolerance * modulus)});
   }
+  std::vector<double> found = doubts_of_places(discs, settled, ties_of(goal, atol, scale));
+  const std::vector<double> lifts = rises(*this, form, dither);
+  for (std::uint32_t i = 0; i < settled; ++i)
+    found[i] = std::max({found[i], discs[i].width, lifts[i]});
+  found.resize(values.size());
   return found;
 }
 

@@ -49,14 +49,12 @@ struct Search {
   // had this norm, and has been normalised to follow them.
   Rotation advance(const Goal& goal, std::span<const Complex> overlaps, double norm);
 
-  // Once it is finished: for each of `values`, how far a last place of the scale may lift the
-  // modulus that has its rank. That is also how a sensitive eigenvalue shows that roundings have
-  // pulled below the wanted ones, and which all runs would otherwise overlook.
-  std::vector<double> rises(const Dither& dither) const;
+  // Once it is finished: for each of `values`, the error that other runs may share, and so need not
+  // show. `atol` is in their units.
+  std::vector<double> doubts(const Goal& goal, double atol, const Dither& dither) const;
 
-  // Once it is finished: for each of `values`, the doubt that other runs may share (clusters.h).
-  // `atol` is in their units.
-  std::vector<double> widths(const Goal& goal, double atol) const;
+  // Once it is finished: how far a last place of the scale moves each of these Ritz values.
+  std::vector<double> radii(std::span<const Complex> ritz_values, const Dither& dither) const;
 
   std::uint32_t size = 0, locked = 0;  // Vectors, without the next one.
   std::uint32_t products = 0;

@@ -10,6 +10,7 @@
 #include "execute/krylov/basis.h"
 #include "execute/krylov/eigenvectors.h"
 #include "execute/operations/collect.h"
+#include "execute/readings.h"
 #include "execute/transfers.h"
 #include "plan/krylov/product.h"
 #include "plan/liveness.h"
@@ -110,6 +111,22 @@ Goal goal_of(const Context& context, const KrylovStep& step) {
           .gives_vectors = row.gives_vectors};
 }
 
+// In the search's units. A check's row has a factor on each leaf.
+double atol_of(const Context& context, const State& state) {
+  const WideFactor inverse = inverse_factors_of_readings(context.plan, context.run).front();
+  return allowed_error(context.plan.checks.goal, 0, state.exp2.value_or(0) + inverse.exp2) /
+         static_cast<double>(inverse.mantissa);
+}
+
+// A product that dwarfs the first one shows that underflow has left nothing of the row, not even
+// its size. So no `atol` may pass the zeros that the search then gives.
+void give_up(State& state) {
+  constexpr std::int64_t kBeyondAnyRowLog2 = std::int64_t{1} << 32;
+  std::ranges::fill(state.search.values, Complex());
+  state.search.is_finished = true;
+  state.exp2 = kBeyondAnyRowLog2;
+}
+
 void take(Context& context, const KrylovStep& step) {
   State state = read_state(context, step);
   auto [size, exp2] = of_rank_0(context, std::pair(state.search.size, state.exp2));
@@ -123,7 +140,12 @@ void take(Context& context, const KrylovStep& step) {
 
   Rotation own;
   if (context.rank == 0) {
-    own = state.search.advance(goal_of(context, step), overlaps, norm);
+    const auto is_in_range = [](Complex part) { return std::abs(part) < kLargestNoise; };
+    if (is_in_range(norm) && std::ranges::all_of(overlaps, is_in_range)) {
+      own = state.search.advance(goal_of(context, step), overlaps, norm);
+    } else {
+      give_up(state);
+    }
     write_state(context, step, state);
   }
   const auto [rotation, is_finished] = of_rank_0(context, std::pair(own, state.search.is_finished));
@@ -231,12 +253,11 @@ bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* su
   if (!sum) return true;
   std::vector<Complex> all;
   double most_noise = 0;
-  const std::vector<double> rises =
-      state.search.rises(thread_dither().at(state.search.values.size()));
-  const double atol = allowed_error(context.plan.checks.goal, 0, state.exp2.value_or(0));
-  const std::vector<double> widths = state.search.widths(goal_of(context, step), atol);
+  const std::vector<double> doubts =
+      state.search.doubts(goal_of(context, step), atol_of(context, state),
+                          thread_dither().at(state.search.values.size()));
   for (std::uint32_t place = 0; place < state.search.values.size(); ++place) {
-    const auto [value, noise] = with_noise(state, place, std::max(rises[place], widths[place]));
+    const auto [value, noise] = with_noise(state, place, doubts[place]);
     add_output(layout, *sum, place + 1, state, {value}, noise);
     all.push_back(value);
     most_noise = std::max(most_noise, noise);

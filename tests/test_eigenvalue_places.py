@@ -1,0 +1,122 @@
+"""An eigenvalue passes only at its own place, and an eigenvector only if it is right."""
+
+import contextlib
+
+import numpy as np
+import pytest
+from scipy.linalg import expm
+
+import harrow
+
+from .test_eigenvalues import assert_are_eigenvectors, ising, of_matrix, similar_to
+
+
+def passed(result):
+    """The entries that do not raise, by their places."""
+    found = {}
+    for place in range(len(result)):
+        with contextlib.suppress(harrow.Inexact):
+            found[place] = result[place].value
+    return found
+
+
+def hard_squares(width, activity, is_ring=True):
+    before, after = ([(side, k) for k in range(width)] for side in "ab")
+    inputs = [*zip(before, after, strict=True)]
+    inputs += [(after[k - 1], after[k]) for k in range(0 if is_ring else 1, width)]
+    arrays = [np.array([[1.0, 1], [1, 0]])] * len(inputs) + [np.array([1.0, activity])] * width
+    return harrow.transfer(arrays, [*inputs, *zip(after)], before, after)
+
+
+@pytest.mark.parametrize("tolerance", [1e-10, 3e-7, 1e-2])
+@pytest.mark.parametrize(
+    ("width", "turns"), [(4, [0, 0, 0, 0.25, -0.25, 0.5]), (5, [0, 0.1, 0.1, -0.1, -0.1, 0.3])]
+)
+def test_no_eigenvalue_passes_at_a_place_that_a_split_jordan_block_has_shifted(
+    width, turns, tolerance
+):
+    """At activity -1 the eigenvalues are roots of unity (Fendley, Schoutens and van Eerten)."""
+    exact = np.exp(2j * np.pi * np.array(turns))
+    for k in (2, 4, 6):
+        found = passed(hard_squares(width, -1).eigenvalues(k, tolerance=tolerance))
+        assert all(abs(value - exact[place]) <= tolerance for place, value in found.items())
+
+
+def test_a_small_eigenvalue_does_not_pass_behind_the_spread_of_a_zero():
+    """Roundings spread the chain's zeros over a circle of radius 0.05."""
+    matrix = np.diag([2, 0.02, 0.01, *[0] * 12])
+    matrix[3:, 3:] = np.eye(12, k=1)
+    assert list(passed(of_matrix(similar_to(matrix), 15, tolerance=1e-2))) == [0]
+
+
+def test_eigenvalues_well_below_a_defective_one_pass():
+    matrix = np.diag([2, 2, 1.9, -1.9, *np.linspace(0, 1, 30)])
+    matrix[0, 1] = 1
+    found = passed(of_matrix(similar_to(matrix), 4))
+    assert found == pytest.approx({2: 1.9, 3: -1.9}, abs=1e-10)
+
+
+@pytest.mark.parametrize("angle", [0.1, 1e-3, 1e-5, 1e-8])
+def test_the_channel_of_a_slow_precession_begins_with_its_fixed_points(angle):
+    turn = expm(-0.5j * angle * np.array([[0, 1], [1, 0]]))
+    due = np.exp(1j * angle * np.array([0, 0, 1, -1]))
+    for k in (1, 3, 4):
+        assert np.allclose(of_matrix(np.kron(turn, turn.conj()), k).value, due[:k], 0, 1e-12)
+
+
+def test_a_large_norm_does_not_widen_a_tie():
+    """The pair's moduli are 1e-11 apart, which is a few last places of the norm."""
+    matrix = np.diag([1e4, -1 - 1e-11, 1, 0.5])
+    found = passed(of_matrix(matrix, 3))
+    assert 0 in found
+    assert all(value == pytest.approx(matrix[i, i], rel=1e-10) for i, value in found.items())
+
+
+def test_opposite_eigenvalues_that_roundings_cannot_rank_pass_with_a_wider_tie():
+    matrix = similar_to(np.diag([1e5, 1, -1, *np.linspace(0, 0.5, 20)]))
+    for options in ({"tolerance": 1e-7}, {"atol": 1e-7}):
+        assert np.allclose(of_matrix(matrix, 3, **options).value, [1e5, 1, -1], 0, 1e-7)
+
+
+@pytest.mark.parametrize("verify", [None, False])
+def test_an_atol_neither_passes_nor_fails_a_vector(verify):
+    matrix = 1e12 * similar_to(np.diag([4, 3.99, 3, 3, 3, *np.linspace(-1, 1, 60)]))
+    result = of_matrix(matrix, 3, vectors=True, atol=400, verify=verify)
+    assert np.allclose(result.value, [4e12, 3.99e12, 3e12])
+    found = passed(result.vectors)
+    assert list(found) == [0, 1]  # The third is of a triplet that k cuts.
+    for place, vector in found.items():
+        assert np.allclose(matrix @ vector / result[place].value, vector, 0, 1e-12)
+
+
+def assert_has_its_parity_or_raises(vectors):
+    for place, vector in passed(vectors).items():
+        assert np.allclose(vector.ravel()[::-1], (-1) ** place * vector.ravel(), 0, 1e-10)
+
+
+@pytest.mark.parametrize("coupling", [1.42, 1.5])
+def test_the_vectors_of_two_eigenvalues_within_a_tie_are_not_mixed(coupling):
+    result = ising(10, coupling).eigenvalues(2, vectors=True)
+    assert 1e-13 < abs(result.value[1] / result.value[0] - 1) < 1.5e-12
+    assert_has_its_parity_or_raises(result.vectors)
+
+
+def test_the_copies_of_a_row_that_is_not_normal_give_their_vectors():
+    gauge = np.random.default_rng(0).uniform(0.3, 3, 64)
+    matrix = similar_to(np.diag([4, 3, 3, 3, *np.linspace(-1, 1, 60)])) * gauge / gauge[:, None]
+    assert_are_eigenvectors(of_matrix(matrix, 4, vectors=True), matrix)
+
+
+@pytest.mark.parametrize("options", [{}, {"vectors": True}, {"atol": 1e-300}])
+def test_a_search_whose_products_underflow_is_right_or_raises(options):
+    random, inputs = np.random.default_rng(0), [(k + 1, k) for k in range(7)]
+    for _ in range(450):
+        logs = -random.integers(0, 2, (7, 3)) * random.uniform(0.5, 1, (7, 3)) * 300
+        row = harrow.transfer([np.diag(10.0**one) for one in logs], inputs, [0], [7])
+        result = row.eigenvalues(2, **options)
+        with contextlib.suppress(harrow.Inexact):
+            first, due = result[0], logs.sum(0).max()
+            if "atol" in options and due < -290:
+                assert abs(first * 1e290) < 1
+            else:
+                assert float(first.log().real) / np.log(10) == pytest.approx(due, abs=1e-9)
