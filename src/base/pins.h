@@ -1,7 +1,7 @@
 // Lets other threads go on reading a pool's allocations after their owner has finished with them,
 // as a checkpoint does while its gang computes on.
 //
-// The owner pins allocations, which then must not be changed. One that it gives back stays out of
+// The owner pins allocations, and must then wait to change one. One that it gives back stays out of
 // the pool until its reader releases the pin. If the pool runs short, it tells the readers to
 // hurry, and at worst waits for them. So the memory bound holds as if nothing were pinned.
 #pragma once

@@ -31,6 +31,11 @@ Allocation::~Allocation() {
   }
 }
 
+const Allocation::Stretches& Allocation::writable() {
+  if (pin_ > 0) pool_->await_release(pin_);
+  return stretches_;
+}
+
 void Allocation::copy_to(std::byte* target) const {
   for (std::span<std::byte> stretch : stretches_) {
     hang_detection::copy_ticking(stretch.data(), stretch.size(), target);
@@ -39,7 +44,7 @@ void Allocation::copy_to(std::byte* target) const {
 }
 
 void Allocation::copy_from(const std::byte* source) {
-  for (std::span<std::byte> stretch : stretches_) {
+  for (std::span<std::byte> stretch : writable()) {
     hang_detection::copy_ticking(source, stretch.size(), stretch.data());
     source += stretch.size();
   }
@@ -88,8 +93,8 @@ Allocation Pool::allocate(Bytes bytes) {
 void Pool::allocate_each(std::span<Allocation* const> allocations, Bytes bytes) {
   const Bytes room = round_up(bytes, kGrain);
   for (auto next = allocations.begin(); next != allocations.end();) {
-    const Allocation& first = ** next++ = allocate(bytes);
-    const auto hole = first.contiguous() ? free_.find({first.data() + room}) : free_.end();
+    Allocation& first = ** next++ = allocate(bytes);
+    const auto hole = first.contiguous() ? free_.find({first.writable_data() + room}) : free_.end();
     if (hole == free_.end()) continue;
     const Bytes count = std::min<Bytes>(hole->length / room, allocations.end() - next);
     if (count == 0) continue;
@@ -112,7 +117,7 @@ void Pool::free_each(std::span<Allocation* const> allocations) {
     }
     if (joined.data() + joined.size() != allocation->data()) {
       if (!joined.empty()) give_back(joined);
-      joined = {allocation->data(), 0};
+      joined = {allocation->writable_data(), 0};
     }
     joined = {joined.data(), joined.size() + round_up(allocation->stretches_[0].size(), kGrain)};
     allocation->stretches_.clear();
@@ -160,10 +165,11 @@ void Pool::await_release(std::uint64_t pin) {
   hang_detection::tick();
   if (!is_pinned(pin)) return;
   const hang_detection::Waiting for_reader;
+  const std::lock_guard lock(waiting_);
   const Clock::time_point start = Clock::now();
   pins_->raise_urge(Pins::Urge::kHurry);
   pins_->await_release(pin - first_pin_);
-  time_waited_ += Clock::now() - start;
+  time_waited_ = time_waited() + (Clock::now() - start);
 }
 
 void Pool::await_all_pins() {

@@ -1,12 +1,15 @@
 // The memory that a gang member computes in: one mapping, sized by the plan's bound, so that the
-// process can never hold more than it was promised. For one thread.
+// process can never hold more than it was promised. For one thread, but see writable().
 #pragma once
 
+#include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <boost/container/static_vector.hpp>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -27,9 +30,16 @@ class Allocation {
   Allocation& operator=(Allocation&& other) noexcept;
   ~Allocation();
 
-  const Stretches& stretches() const { return stretches_; }
+  auto stretches() const {
+    return std::views::transform(stretches_, [](auto stretch) { return std::as_bytes(stretch); });
+  }
   bool contiguous() const { return stretches_.size() == 1; }
-  std::byte* data() const { return stretches_.front().data(); }
+  const std::byte* data() const { return stretches_.front().data(); }
+
+  // The only way to change it. This first waits until it is not pinned, and so what it returns is
+  // good until the next Pool::pin(). Several threads may call it at once.
+  const Stretches& writable();
+  std::byte* writable_data() { return writable().front().data(); }
 
   void copy_to(std::byte* target) const;
   void copy_from(const std::byte* source);
@@ -41,6 +51,11 @@ class Allocation {
   Stretches stretches_;
   std::uint64_t pin_ = 0;  // Among all that its pool has made, from 1.
 };
+
+// For what only reads, but has no const in its type: a kernel's input, or a message that is sent.
+inline std::span<std::byte> only_to_read(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};  // NOLINT(*-const-cast)
+}
 
 // The front of the mapping is laid out by the plan. The rest is allocated at run time. An
 // allocation is contiguous when it can be and scattered when it must be, so fragmentation never
@@ -78,8 +93,6 @@ class Pool {
 
   // Pins these, in order: see base/pins.h. First waits for any earlier pins.
   std::shared_ptr<Pins> pin(std::span<Allocation* const> allocations);
-  // Waits until it is not pinned, so that it may be changed in place.
-  void await_unpinned(const Allocation& allocation) { await_release(allocation.pin_); }
   // For pins to be released, in all.
   Seconds time_waited() const { return time_waited_; }
 
@@ -130,7 +143,8 @@ class Pool {
   Bytes pinned_bytes_ = 0;  // Of those, at first. With less than this free, readers must hurry.
   std::deque<Parked> parked_;
   Bytes parked_bytes_ = 0;
-  Seconds time_waited_{};
+  std::mutex waiting_;  // So that a wait of several threads counts once.
+  std::atomic<Seconds> time_waited_{};
 };
 
 }  // namespace harrow

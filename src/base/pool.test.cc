@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 #include <random>
+#include <thread>
 #include <vector>
 
 #include "base/error.h"
@@ -143,6 +144,22 @@ TEST(Pool, UrgesTheReadersOfItsPinsAsSoonAsItKnowsThatItWillNeedTheirRoom) {
   pool.foresee(13 * KiB);
   EXPECT_EQ(pins->urge(), Pins::Urge::kHurry);
   pins->release(0);
+}
+
+TEST(Pool, LetsNobodyWriteWhatIsPinned) {
+  Pool pool(0, 4 * KiB);
+  const std::vector<std::byte> old(1 * KiB, std::byte{1}), fresh(1 * KiB, std::byte{2});
+  Allocation pinned = pool.allocate(old.size());
+  pinned.copy_from(old.data());
+  const std::shared_ptr<Pins> pins = pool.pin(std::array{&pinned});
+  const std::jthread reader([&, stretch = pinned.stretches().front()] {
+    pins->await_urge();
+    EXPECT_TRUE(std::ranges::equal(stretch, old));
+    pins->release(0);
+  });
+  pinned.copy_from(fresh.data());
+  EXPECT_TRUE(pins->is_released(0));
+  pins->raise_urge(Pins::Urge::kGiveUp);
 }
 
 TEST(Pool, NeverExceedsItsSize) {

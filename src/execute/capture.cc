@@ -38,7 +38,7 @@ Transport::Buffers buffers_of(Part& part, Bytes size) {
   return buffers;
 }
 
-Transport::Buffers buffers_of(Piece& piece) {
+Transport::Buffers buffers_of(const Piece& piece) {
   Transport::Buffers buffers;
   append_piece(buffers, piece);
   return buffers;
@@ -99,12 +99,14 @@ class Contents {
     head.push_back({sum_chunks.size(), record_bytes(scope.sum_layout.chunk_bytes())});
   }
 
+  RecordIdentity identity(std::uint64_t value, std::uint64_t number) const {
+    const auto stored = stored_as_.find(value);
+    return {seed_, stored == stored_as_.end() ? value : stored->second, number};
+  }
+
   Checksum record_checksum(std::uint64_t value, std::uint64_t number,
                            const Transport::Buffers& buffers) const {
-    const auto stored = stored_as_.find(value);
-    const std::uint64_t identity[] = {stored == stored_as_.end() ? value : stored->second, number};
-    ChecksumStream stream(seed_);
-    stream.add(std::as_bytes(std::span(identity)));
+    ChecksumStream stream = identity(value, number).begin_checksum();
     for (std::span<std::byte> buffer : buffers) stream.add(buffer);
     return stream.finish();
   }
@@ -211,8 +213,8 @@ void write_head(const CaptureScope& scope, const Contents& contents, CaptureImag
   if (scope.sum) scope.sum->confirm_reads(scope.sum->fingerprint());
 }
 
-// These are taken before the gang goes on. So if anything did change a pinned piece, the checkpoint
-// would be found damaged, and not lead to a wrong answer.
+// These are taken before the gang goes on. So if anything did change a pinned piece, the save would
+// fail.
 std::vector<Checksum> checksums_of(Context& context, const Contents& contents,
                                    const Blocked& value) {
   Share& share = context.values.share(value.id);
@@ -382,7 +384,9 @@ class Restore {
       reader.seek(writer, start + bytes_before(piece), bytes_before(end) - bytes_before(piece));
       for (; piece < end && !failed_; ++piece) {
         if (!value.has(share, piece - first)) continue;
-        reader.read(value.id, piece, buffers_of(share.pieces[piece - first]));
+        Transport::Buffers room;
+        append_room(room, share.pieces[piece - first]);
+        reader.read(value.id, piece, room);
       }
     }
   }
@@ -436,12 +440,13 @@ std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Posi
     const std::vector<Checksum> checksums = checksums_of(context, contents, value);
     Share& share = context.values.share(value.id);
     std::vector<Piece>& pieces = share.pieces;
+    const std::uint64_t first = share.blocks.begin * share.pieces_per_block;
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       if (!value.has(share, i)) continue;
       if (left-- > to_pin) {
         image->write(buffers_of(pieces[i]), checksums[i]);
       } else {
-        image->refer_to(pieces[i], checksums[i]);
+        image->refer_to(pieces[i], contents.identity(value.id, first + i), checksums[i]);
       }
     }
   }

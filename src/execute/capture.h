@@ -31,8 +31,8 @@ std::vector<Bytes> section_sizes(const CaptureScope& scope, const Position& posi
 // Whether all of this member's capture can be pinned, so that none of it has to be written.
 bool can_stay_in_memory(const CaptureScope& scope, const Position& position);
 
-// `files` have those sizes. No operation changes a piece that it takes as input, so the gang may go
-// on at once. A Multiply waits for each block of its unfinished result before it adds to that.
+// `files` have those sizes. The gang may go on at once: whatever changes a piece in place waits
+// for that piece alone (Allocation::writable).
 std::unique_ptr<CaptureImage> take_capture(const CaptureScope& scope, const Position& position,
                                            std::vector<File> files);
 

@@ -1,12 +1,14 @@
 #include "execute/capture_image.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
 
 #include "base/error.h"
 #include "base/hang_detection/tick.h"
 #include "base/hang_detection/watched_thread.h"
 #include "execute/tunables.h"
+#include "plan/tunables.h"
 
 namespace harrow {
 namespace {
@@ -60,6 +62,20 @@ class CaptureImage::Appender {
   Bytes written_ = 0;
 };
 
+ChecksumStream RecordIdentity::begin_checksum() const {
+  ChecksumStream stream(seed);
+  const std::array place{value, number};
+  stream.add(std::as_bytes(std::span(place)));
+  return stream;
+}
+
+bool CaptureImage::Record::is_unchanged() const {
+  ChecksumStream stream = identity.begin_checksum();
+  stream.add(std::as_bytes(std::span(&magnitude, 1)));
+  for (const auto stretch : stretches) stream.add(stretch);
+  return stream.finish() == checksum;
+}
+
 void CaptureImage::Record::visit_bytes(
     const std::function<void(std::span<const std::byte>)>& visit) const {
   visit(std::as_bytes(std::span(&magnitude, 1)));
@@ -99,12 +115,14 @@ void CaptureImage::write(Buffers record, Checksum checksum) {
   }
 }
 
-void CaptureImage::refer_to(Piece& piece, Checksum checksum) {
+void CaptureImage::refer_to(Piece& piece, const RecordIdentity& identity, Checksum checksum) {
+  static_assert(sizeof(Record) + 2 * sizeof(void*) <= kPinRecordBytes);
   hang_detection::tick();
   if (records_.empty()) flush_written();
   Section& section = section_with_room();
   if (section.next == section.end) section.next = records_.size();
-  records_.push_back({filled_, piece.magnitude, checksum, piece.elements.stretches()});
+  records_.push_back({filled_, piece.magnitude, checksum, identity});
+  std::ranges::copy(piece.elements.stretches(), std::back_inserter(records_.back().stretches));
   records_.back().visit_bytes([&](auto bytes) { filled_ += bytes.size(); });
   section.end = records_.size();
   to_pin_.push_back(&piece.elements);
@@ -176,6 +194,7 @@ bool CaptureImage::spill_some(Section& section, Appender& appender) {
       records_[end++].visit_bytes([&](auto bytes) { appender.append(section, bytes); });
     }
     const BlockChecksums::Mark spilled = appender.flush(section);
+    if (!confirm(section, end)) return false;
     const std::lock_guard reading(section.reading);
     section.spilled = spilled;
     release(section, end);
@@ -187,6 +206,17 @@ bool CaptureImage::spill_some(Section& section, Appender& appender) {
     write_failure_ = error.what();
     return false;
   }
+}
+
+// Gives the section up if a piece before `end` has changed. Under its lock for writing.
+bool CaptureImage::confirm(Section& section, std::size_t end) {
+  for (std::size_t pin = section.next; pin < end; ++pin) {
+    hang_detection::beat();
+    if (records_[pin].is_unchanged()) continue;
+    give_up(section, "a tensor changed in memory while it was being saved");
+    return false;
+  }
+  return true;
 }
 
 // Under both of its locks.
@@ -233,7 +263,8 @@ void CaptureImage::finish(std::size_t number) {
   Section& section = sections_[number];
   std::unique_lock writing(section.writing);
   // A spill may have failed after the last read.
-  if (!section.failure.empty()) throw Unavailable("{}", section.failure);
+  if (!section.failure.empty() || !confirm(section, section.end))
+    throw Unavailable("{}", section.failure);
   give_up(section, "it has been sent");
   writing.unlock();
   std::vector<std::byte> block(std::min(BlockChecksums::kBlock, section.spilled.end));

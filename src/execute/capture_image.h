@@ -5,6 +5,9 @@
 // pool needs the room are the pieces that have not been sent yet *spilled* to local files, in the
 // order in which the next phase uses them, and read from those instead.
 //
+// A pinned piece is checked against its checksum when its pin is released, after the last read of
+// that memory. So if a piece changes all the same, the save fails, and the last checkpoint stays.
+//
 // It is cut into *sections*, which the store keeps apart. Each is sent by one thread, and frees its
 // memory and its file when it is done. Send the last first: the pool needs those last.
 #pragma once
@@ -29,6 +32,14 @@ class SpillPacer {
   virtual bool admit() = 0;
 };
 
+// What a record's checksum covers besides its bytes.
+struct RecordIdentity {
+  Checksum seed = 0;
+  std::uint64_t value = 0, number = 0;
+
+  ChecksumStream begin_checksum() const;
+};
+
 class CaptureImage {
  public:
   using Buffers = std::span<const std::span<std::byte>>;
@@ -42,7 +53,7 @@ class CaptureImage {
   // A record that is copied to its file at once. These come first.
   void write(Buffers record, Checksum checksum);
   // A record that stays where it is.
-  void refer_to(Piece& piece, Checksum checksum);
+  void refer_to(Piece& piece, const RecordIdentity& identity, Checksum checksum);
   // Pins those. So many threads will spill them, if that is needed.
   void start(Pool& pool, unsigned spillers);
   // In place of start(), if every record was copied.
@@ -56,7 +67,8 @@ class CaptureImage {
   // Throws Unavailable if the section could not be spilled, or its pool has ended; and Corrupt if
   // the disk gives other bytes than were spilled.
   void read(std::size_t section, Bytes offset, std::span<std::byte> into);
-  // After its last read. Throws Corrupt if the disk has damaged what was spilled of it.
+  // After its last read. Throws Unavailable if a piece has changed, and Corrupt if the disk has
+  // damaged what was spilled.
   void finish(std::size_t section);
   // Empty unless this node's own disk has failed to take a section.
   std::string write_failure();
@@ -66,8 +78,10 @@ class CaptureImage {
     Bytes offset = 0;  // In its section.
     Magnitude magnitude;
     Checksum checksum = 0;
-    Allocation::Stretches stretches;
+    RecordIdentity identity;
+    boost::container::small_vector<std::span<const std::byte>, 1> stretches;
 
+    bool is_unchanged() const;
     void visit_bytes(const std::function<void(std::span<const std::byte>)>& visit) const;
   };
 
@@ -92,6 +106,7 @@ class CaptureImage {
   void flush_written();
   void spill_when_urged();
   bool spill_some(Section& section, Appender& appender);
+  bool confirm(Section& section, std::size_t end);
   void release(Section& section, std::size_t end);
   void give_up(Section& section, std::string reason);
   void read_pinned(const Section& section, Bytes offset, std::span<std::byte> into) const;

@@ -28,14 +28,18 @@ class CaptureImageTest : public testing::Test {
     image_ = std::make_unique<CaptureImage>(std::move(files), kPieces);
     for (std::size_t i = 0; i < kPieces; ++i) {
       pieces_[i].elements = filled_with(i + 1);
-      image_->refer_to(pieces_[i], i);
+      const RecordIdentity identity{.number = i};
+      ChecksumStream stream = identity.begin_checksum();
+      stream.add(bytes_at(pieces_[i].magnitude));
+      stream.add(pieces_[i].elements.stretches()[0]);
+      image_->refer_to(pieces_[i], identity, stream.finish());
     }
     image_->start(*pool_, 1);
   }
 
   Allocation filled_with(double value) {
     Allocation allocation = pool_->allocate(kElements * sizeof(Complex));
-    std::fill_n(reinterpret_cast<Complex*>(allocation.data()), kElements, value);
+    std::fill_n(reinterpret_cast<Complex*>(allocation.writable_data()), kElements, value);
     return allocation;
   }
 
@@ -92,6 +96,16 @@ TEST_F(CaptureImageTest, ASectionThatHasBeenSentIsNotSpilled) {
   overwrite_all();
   expect_as_captured(0);
   EXPECT_FALSE(was_spilled("1"));
+}
+
+// As a bug or a faulty memory might. The first section is spilled, and the second is sent.
+TEST_F(CaptureImageTest, ASectionIsNotSavedIfAPieceHasChangedBehindThePoolsBack) {
+  for (const std::size_t piece : {std::size_t{3}, kPieces - 3})
+    only_to_read(pieces_[piece].elements.stretches()[0]).back() ^= std::byte{1};
+  EXPECT_THROW(image_->finish(1), Unavailable);
+  overwrite_all();
+  EXPECT_THROW(image_->finish(0), Unavailable);
+  EXPECT_EQ(image_->write_failure(), "");
 }
 
 TEST_F(CaptureImageTest, DamageToWhatWasSpilledIsFound) {

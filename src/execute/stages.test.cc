@@ -11,32 +11,19 @@
 namespace harrow {
 namespace {
 
-// Holds a spill up for far longer than a stage takes here, as a busy disk would.
-struct SlowDisk : SpillPacer {
-  bool admit() override {
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    return true;
-  }
-};
-
 // Asks for a checkpoint after about every second stage, and leaves it pinned while the work goes
 // on. Its stages are mostly as short as they can be.
 struct StageSupervisor : EagerSupervisor {
   Seconds patience_for_a_place() override { return Seconds{0}; }
   Seconds least_stage_time(const Position&) override {
-    return Seconds{!is_held_up && ++stages % 3 == 0 ? 1e-4 * (1 + stages % 7) : 0};
+    return Seconds{!is_tireless && ++stages % 3 == 0 ? 1e-4 * (1 + stages % 7) : 0};
   }
   Wish overdue_checkpoint_wish(const Position& at) override {
     const bool wanted = at.within.begun() && at.operation >= from_operation && captures.size() < 8;
-    return wanted && (is_held_up || ++looks % 2 == 1) ? Wish::kDue : Wish::kNone;
+    return wanted && (is_tireless || ++looks % 2 == 1) ? Wish::kDue : Wish::kNone;
   }
 
-  void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
-    if (is_held_up) taken->pace_spills(std::make_shared<SlowDisk>());
-    EagerSupervisor::captured(position, std::move(taken));
-  }
-
-  bool is_held_up = false;  // Then it asks after every stage, and all are short.
+  bool is_tireless = false;  // It asks after every stage, and all are short.
   std::uint32_t from_operation = 0;
   unsigned stages = 0, looks = 0;
 };
@@ -63,7 +50,7 @@ class Stages : public ExecutorTest {
     std::vector<StageSupervisor>& members = gangs_.emplace_back(size);
     for (StageSupervisor& member : members) {
       member.from_operation = from_operation;
-      member.is_held_up = holds_readers_up_;
+      member.is_tireless = saves_after_every_stage_;
     }
     run_gang(problem, plan, members, {task});
     std::vector<FileCheckpoint> checkpoints;
@@ -83,7 +70,7 @@ class Stages : public ExecutorTest {
             .labels = {"i", "k", "j"}};
   }
 
-  bool holds_readers_up_ = false;
+  bool saves_after_every_stage_ = false;
   std::deque<std::vector<StageSupervisor>> gangs_;  // They own the captures' files.
 };
 
@@ -160,7 +147,7 @@ TEST_F(Stages, AGangThatSends48BitsLeavesACaptureAsItWasWhileItsReaderIsHeldUp) 
   RangeTask task = all_ranges(problem, plan)[0];
   run_gang(problem, plan, 3, {task});
   const std::string expected = read_file(task.sum_file);
-  holds_readers_up_ = true;
+  saves_after_every_stage_ = true;
   int resumed = 0;
   for (std::uint32_t from = 0; from < plan.program.operations.size(); ++from) {
     const auto* phase = std::get_if<Phase>(&plan.program.operations[from].action);

@@ -50,9 +50,14 @@ void Transfers::complete(const std::vector<Transport::Ticket>& tickets) {
   }
 }
 
-void append_piece(Transport::Buffers& buffers, Piece& piece) {
+void append_piece(Transport::Buffers& buffers, const Piece& piece) {
+  buffers.push_back(only_to_read(std::as_bytes(std::span(&piece.magnitude, 1))));
+  for (const auto stretch : piece.elements.stretches()) buffers.push_back(only_to_read(stretch));
+}
+
+void append_room(Transport::Buffers& buffers, Piece& piece) {
   buffers.push_back(bytes_at(piece.magnitude));
-  for (std::span<std::byte> stretch : piece.elements.stretches()) buffers.push_back(stretch);
+  for (std::span<std::byte> stretch : piece.elements.writable()) buffers.push_back(stretch);
 }
 
 void append_part(Transport::Buffers& buffers, Part& part, Bytes size) {

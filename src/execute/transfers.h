@@ -43,7 +43,8 @@ std::span<std::byte> bytes_at(T& value) {
 }
 
 // A piece travels, and is stored, as its magnitude and then its elements.
-void append_piece(Transport::Buffers& buffers, Piece& piece);
+void append_piece(Transport::Buffers& buffers, const Piece& piece);  // Only to be read.
+void append_room(Transport::Buffers& buffers, Piece& piece);
 void append_part(Transport::Buffers& buffers, Part& part, Bytes size);
 
 // Fills every member's buffers from rank 0's, along a binomial tree.

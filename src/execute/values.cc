@@ -18,9 +18,13 @@ Bytes replicated_bytes(const Program& program) {
 }  // namespace
 
 Part Piece::contiguous(std::byte* staging) const {
-  if (elements.contiguous()) return {elements.data(), magnitude};
+  if (elements.contiguous()) return {only_to_read(elements.stretches()[0]).data(), magnitude};
   elements.copy_to(staging);
   return {staging, magnitude};
+}
+
+Part Piece::writable(std::byte* staging) {
+  return elements.contiguous() ? Part{elements.writable_data(), magnitude} : contiguous(staging);
 }
 
 void Piece::update(const Part& part) {
@@ -102,7 +106,7 @@ void Values::compact() {
       if (piece.elements.stretches().size() <= 1) continue;
       Allocation whole = pool_.allocate(share.piece_bytes);
       if (!whole.contiguous()) continue;
-      piece.elements.copy_to(whole.data());
+      piece.elements.copy_to(whole.writable_data());
       piece.elements = std::move(whole);
     }
   }

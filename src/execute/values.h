@@ -18,10 +18,12 @@ struct Piece {
   Allocation elements;
   Magnitude magnitude;
 
-  // The piece where it lies, or a copy at `staging` if it is scattered.
+  // The piece where it lies, or a copy at `staging` if it is scattered. It may only be read.
   Part contiguous(std::byte* staging) const;
+  // The same, once no checkpoint is reading it.
+  Part writable(std::byte* staging);
 
-  // Takes over `part`, which is what contiguous() returned, with any changes.
+  // Takes over `part`, which may be what writable() returned, with any changes.
   void update(const Part& part);
 };
 

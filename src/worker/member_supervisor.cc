@@ -39,6 +39,12 @@ void count_work(const JobCosts& before, const JobCosts& now) {
 
 }  // namespace
 
+bool older_members_could_damage(const Plan& plan, const Position& position, std::uint32_t format) {
+  constexpr std::uint32_t kFormatOfCheckedCaptures = 10;
+  return format < kFormatOfCheckedCaptures && plan.checks.narrow && position.within.begun() &&
+         std::holds_alternative<Phase>(plan.program.operations[position.operation].action);
+}
+
 MemberSupervisor::MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request,
                                    const GangSetup& setup, const Plan& plan, Mailbox& mailbox,
                                    PriorityKeeper& service, std::stop_token stop)
@@ -164,6 +170,7 @@ Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
 }
 
 Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& position) {
+  if (older_members_could_damage(plan_, position, active_format())) return Wish::kBusy;
   const bool oversized = position.within.begun() && !is_small_enough(position);
   place_ = oversized ? Place::kOversized : Place::kUnmarked;
   const Wish wish = wish_by_the_clock(position);

@@ -20,6 +20,10 @@
 
 namespace harrow::schedule {
 
+// A member of format 9 may pack a phase's held output while its capture reads that, and not notice.
+// Such a checkpoint cannot be read, and would replace a good one.
+bool older_members_could_damage(const Plan& plan, const Position& position, std::uint32_t format);
+
 class MemberSupervisor : public Supervisor {
  public:
   MemberSupervisor(const NodeParts& parts, const JoinRequest& join_request, const GangSetup& setup,

@@ -53,14 +53,13 @@ void Basis::allocate() {
       Share& share = context_.values.start_share(id);
       context_.values.pool().allocate_each(elements_of(share.pieces), share.piece_bytes);
     }
-    pass({&id, 1}, 0, [](const Tile& tile) { std::fill_n(tile.starts[0], tile.size, 0); });
+    pass({&id, 1}, 1, 0, [](const Tile& tile) { std::fill_n(tile.starts[0], tile.size, 0); });
   }
 }
 
 void Basis::draw(std::uint32_t vector, std::uint64_t seed) {
-  make_writable(vector);
   const Dither source{.seed = seed};
-  pass({&vectors_[vector], 1}, 0, [&](const Tile& tile) {
+  pass({&vectors_[vector], 1}, 1, 0, [&](const Tile& tile) {
     const std::uint64_t first = (first_piece_ + tile.piece) * piece_doubles_ + tile.offset;
     for (std::size_t i = 0; i < tile.size; ++i) {
       const auto bits = static_cast<std::int64_t>(source.at(first + i).seed);
@@ -70,9 +69,8 @@ void Basis::draw(std::uint32_t vector, std::uint64_t seed) {
 }
 
 void Basis::copy_from(ValueId product, std::int64_t exp2, std::uint32_t vector) {
-  make_writable(vector);
   Values& values = context_.values;
-  pass(std::array{product, vectors_[vector]}, 0, [&](const Tile& tile) {
+  pass(std::array{product, vectors_[vector]}, 1, 0, [&](const Tile& tile) {
     const Scale scale = scale_for(is_blocked_ ? values.share(product).pieces[tile.piece].magnitude
                                               : values.replicated(product).magnitude,
                                   exp2);
@@ -103,7 +101,7 @@ void Basis::copy_to(ValueId value, std::uint32_t vector) {
   const std::uint64_t groups = std::min(pieces_, kMostGroups);
   context_.workers.for_each(groups, [&](std::uint64_t group) {
     for (auto i = group * pieces_ / groups; i < (group + 1) * pieces_ / groups; ++i) {
-      if (to[i].elements.contiguous()) copy(i, to[i].elements.data());
+      if (to[i].elements.contiguous()) copy(i, to[i].elements.writable_data());
     }
   });
   for (std::uint64_t i = 0; i < pieces_; ++i) {
@@ -124,7 +122,7 @@ Basis::Remainder Basis::orthogonalise(std::uint32_t vector) {
     }
   }
   const double factor = found.norm > 0 ? 1 / found.norm : 0;
-  pass({&vectors_[vector], 1}, 0, [&](const Tile& tile) {
+  pass({&vectors_[vector], 1}, 1, 0, [&](const Tile& tile) {
     multiply_by(ElementType::kFloat64, std::as_writable_bytes(std::span(tile.starts[0], tile.size)),
                 {.most = factor});
   });
@@ -137,7 +135,7 @@ Basis::Remainder Basis::subtract(std::uint32_t vector, std::span<const Complex> 
   std::ranges::transform(multiples, negated.begin(), std::negate());
   const std::size_t measured = measures ? vector : 0;
   std::vector<double> sums =
-      pass(std::span(vectors_).first(vector + 1), 2 * measured + 1, [&](const Tile& tile) {
+      pass(std::span(vectors_).first(vector + 1), 1, 2 * measured + 1, [&](const Tile& tile) {
         double* own = tile.starts[vector];
         add_multiples(is_real_, negated, tile.starts.data(), 0, {own, tile.size});
         add_overlaps(is_real_, tile.starts.first(measured), {own, tile.size}, tile.sums.data());
@@ -153,8 +151,7 @@ Basis::Remainder Basis::subtract(std::uint32_t vector, std::span<const Complex> 
 
 void Basis::combine(std::uint32_t vector, std::span<const Complex> multiples) {
   HARROW_CHECK(multiples.size() <= vector);
-  make_writable(vector);
-  pass(std::span(vectors_).first(vector + 1), 0, [&](const Tile& tile) {
+  pass(std::span(vectors_).first(vector + 1), 1, 0, [&](const Tile& tile) {
     std::fill_n(tile.starts[vector], tile.size, 0);
     add_multiples(is_real_, multiples, tile.starts.data(), 0, {tile.starts[vector], tile.size});
   });
@@ -165,22 +162,23 @@ void Basis::rotate(const Rotation& rotation) {
   const Matrix& matrix = rotation.matrix;
   if (matrix.rows == 0) return;
   HARROW_CHECK(matrix.columns <= matrix.rows && rotation.first + matrix.rows < vectors_.size());
-  for (std::uint32_t i = 0; i <= matrix.columns; ++i) make_writable(rotation.first + i);
-  pass(std::span(vectors_).subspan(rotation.first, matrix.rows + 1), 0, [&](const Tile& tile) {
-    std::array<std::array<double, kStrip>, kMostVectors> strips;  // NOLINT(*-member-init)
-    for (std::size_t done = 0; done < tile.size; done += kStrip) {
-      const std::size_t size = std::min(kStrip, tile.size - done);
-      for (std::size_t j = 0; j < matrix.columns; ++j) {
-        strips[j].fill(0);
-        add_multiples(is_real_, std::span(matrix.entries).subspan(j * matrix.rows, matrix.rows),
-                      tile.starts.data(), done, {strips[j].data(), size});
-      }
-      for (std::size_t j = 0; j < matrix.columns; ++j)
-        std::copy_n(strips[j].data(), size, tile.starts[j] + done);
-    }
-    if (rotation.keeps_next)
-      std::memmove(tile.starts[matrix.columns], tile.starts.back(), tile.size * sizeof(double));
-  });
+  pass(
+      std::span(vectors_).subspan(rotation.first, matrix.rows + 1), matrix.rows + 1, 0,
+      [&](const Tile& tile) {
+        std::array<std::array<double, kStrip>, kMostVectors> strips;  // NOLINT(*-member-init)
+        for (std::size_t done = 0; done < tile.size; done += kStrip) {
+          const std::size_t size = std::min(kStrip, tile.size - done);
+          for (std::size_t j = 0; j < matrix.columns; ++j) {
+            strips[j].fill(0);
+            add_multiples(is_real_, std::span(matrix.entries).subspan(j * matrix.rows, matrix.rows),
+                          tile.starts.data(), done, {strips[j].data(), size});
+          }
+          for (std::size_t j = 0; j < matrix.columns; ++j)
+            std::copy_n(strips[j].data(), size, tile.starts[j] + done);
+        }
+        if (rotation.keeps_next)
+          std::memmove(tile.starts[matrix.columns], tile.starts.back(), tile.size * sizeof(double));
+      });
   count_flops(static_cast<double>(matrix.entries.size()));
 }
 
@@ -193,8 +191,8 @@ std::vector<Magnitude> Basis::magnitudes(ValueId value) const {
   return all;
 }
 
-std::vector<double> Basis::pass(std::span<const ValueId> values, std::size_t sums,
-                                const Work& work) {
+std::vector<double> Basis::pass(std::span<const ValueId> values, std::size_t written,
+                                std::size_t sums, const Work& work) {
   const auto doubles = static_cast<double>(pieces_ * piece_doubles_ * values.size());
   const hang_detection::Allowance allowance(allowance_for(kMostVectors * doubles, doubles));
   const std::uint64_t of_piece = divide_up(piece_doubles_, kTile), tiles = pieces_ * of_piece;
@@ -213,7 +211,8 @@ std::vector<double> Basis::pass(std::span<const ValueId> values, std::size_t sum
            tile.offset += tile.size) {
         tile.size = end - tile.offset;
         for (std::size_t i = 0; i < values.size(); ++i) {
-          const std::span<double> stretch = stretch_at(values[i], tile.piece, tile.offset);
+          const Access access = i + written < values.size() ? Access::kRead : Access::kWrite;
+          const std::span<double> stretch = stretch_at(values[i], tile.piece, tile.offset, access);
           starts[i] = stretch.data();
           tile.size = std::min(tile.size, stretch.size());
         }
@@ -231,24 +230,20 @@ std::vector<double> Basis::pass(std::span<const ValueId> values, std::size_t sum
 }
 
 // As far as the piece is contiguous from there.
-std::span<double> Basis::stretch_at(ValueId value, std::uint64_t piece,
-                                    std::uint64_t offset) const {
+std::span<double> Basis::stretch_at(ValueId value, std::uint64_t piece, std::uint64_t offset,
+                                    Access access) const {
   Values& values = context_.values;
   if (!is_blocked_)
     return {values.replicated(value).as<double>() + offset, piece_doubles_ - offset};
-  for (const std::span<std::byte> bytes : values.share(value).pieces[piece].elements.stretches()) {
+  Allocation& elements = values.share(value).pieces[piece].elements;
+  for (std::size_t i = 0; i < elements.stretches().size(); ++i) {
+    const std::span<std::byte> bytes =
+        access == Access::kWrite ? elements.writable()[i] : only_to_read(elements.stretches()[i]);
     const std::span stretch(reinterpret_cast<double*>(bytes.data()), bytes.size() / sizeof(double));
     if (offset < stretch.size()) return stretch.subspan(offset);
     offset -= stretch.size();
   }
   throw Bug("a piece of a vector is too short");
-}
-
-// A checkpoint may still be reading it.
-void Basis::make_writable(std::uint32_t vector) {
-  if (!is_blocked_) return;
-  for (const Piece& piece : context_.values.share(vectors_.at(vector)).pieces)
-    context_.values.pool().await_unpinned(piece.elements);
 }
 
 void Basis::count_flops(double multiply_adds_per_element) {

@@ -53,10 +53,12 @@ class Basis {
   };
   using Work = std::function<void(const Tile&)>;
 
-  // Returns the member's sums.
-  std::vector<double> pass(std::span<const ValueId> values, std::size_t sums, const Work& work);
-  std::span<double> stretch_at(ValueId value, std::uint64_t piece, std::uint64_t offset) const;
-  void make_writable(std::uint32_t vector);
+  // The work may change the last `written` of the values. Returns the member's sums.
+  std::vector<double> pass(std::span<const ValueId> values, std::size_t written, std::size_t sums,
+                           const Work& work);
+  enum class Access { kRead, kWrite };
+  std::span<double> stretch_at(ValueId value, std::uint64_t piece, std::uint64_t offset,
+                               Access access) const;
   // Subtracts those multiples of the earlier vectors. Returns the overlaps that remain, if it
   // `measures` them, and the norm.
   Remainder subtract(std::uint32_t vector, std::span<const Complex> multiples, bool measures);

@@ -13,8 +13,8 @@ namespace harrow {
 namespace {
 
 // Pieces often lie side by side in the pool, and the kernel and the MAC pay for each stretch.
-void append_joined(Transport::Buffers& buffers, const Allocation& piece, Bytes length) {
-  for (std::span<std::byte> stretch : piece.stretches()) {
+void append_joined(Transport::Buffers& buffers, const auto& stretches, Bytes length) {
+  for (std::span<std::byte> stretch : stretches) {
     if (length == 0) return;
     stretch = stretch.first(std::min<Bytes>(length, stretch.size()));
     length -= stretch.size();
@@ -27,8 +27,8 @@ void append_joined(Transport::Buffers& buffers, const Allocation& piece, Bytes l
   }
 }
 
-void clear_from(const Allocation& piece, Bytes start) {
-  for (const std::span<std::byte> stretch : piece.stretches()) {
+void clear_from(Allocation& piece, Bytes start) {
+  for (const std::span<std::byte> stretch : piece.writable()) {
     const Bytes kept = std::min<Bytes>(start, stretch.size());
     std::memset(stretch.data() + kept, 0, stretch.size() - kept);
     start -= kept;
@@ -239,8 +239,11 @@ void Exchange::send_gathered() {
   for (auto& [peer, gathered] : gathered_) {
     const auto message = outgoing_.insert(outgoing_.end(), std::move(gathered));
     Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
-    for (auto length = message->lengths.begin(); const Allocation& piece : message->pieces)
-      narrow_ ? narrow_->append_packed(buffers, piece) : append_joined(buffers, piece, *length++);
+    for (auto length = message->lengths.begin(); Allocation & piece : message->pieces) {
+      narrow_ ? narrow_->append_packed(buffers, piece)
+              : append_joined(buffers, std::views::transform(piece.stretches(), only_to_read),
+                              *length++);
+    }
     transfers_.send(peer, std::move(buffers), [this, message] { on_departure(message); });
   }
   gathered_.clear();
@@ -282,7 +285,7 @@ void Exchange::receive(const Message& message) {
     const Bytes length = bytes_to_send(number);
     if (length < piece_bytes()) clear_from(piece.elements, length);
     narrow_ ? narrow_->append_room(buffers, piece.elements)
-            : append_joined(buffers, piece.elements, length);
+            : append_joined(buffers, piece.elements.writable(), length);
   });
   transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
                      std::move(buffers), [this, &message] { on_arrival(message); });

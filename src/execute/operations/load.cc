@@ -219,7 +219,7 @@ std::vector<Target> make_targets(Context& context, ValueId result, const ArrayMa
   for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
     Allocation& allocation = share.block(block).front().elements;
     allocation = values.pool().allocate(size);
-    targets.push_back({slice_start + block_start(block), allocation.stretches(), type});
+    targets.push_back({slice_start + block_start(block), allocation.writable(), type});
   }
   std::ranges::sort(targets, {}, [](const Target& target) { return target.start.offset; });
   return targets;
@@ -366,7 +366,7 @@ void Loader::read(const Load& load, const ArrayMap& map, std::uint64_t slice, st
     Share& share = values.share(load.result);
     for (std::uint64_t block = share.blocks.begin; block < share.blocks.end; ++block) {
       Piece& piece = share.block(block).front();
-      Part part = piece.contiguous(values.workspace().data());
+      Part part = piece.writable(values.workspace().data());
       finish(part, block);
       piece.update(part);
     }

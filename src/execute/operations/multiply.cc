@@ -122,7 +122,7 @@ class Summa {
     Requested& entry = requested_.emplace_back();
     entry.received.elements = std::move(elements);
     Transport::Buffers buffers;
-    append_piece(buffers, entry.received);
+    append_room(buffers, entry.received);
     transfers_.receive(context_.block_map.owner(block, geometry_.blocks(need.side)),
                        std::move(buffers), [&entry] { entry.piece = &entry.received; });
     return true;
@@ -157,14 +157,13 @@ class Summa {
   void add_block_product(const Piece& left, const Piece& right, const Round::Product& product,
                          std::uint64_t turn) {
     Piece& sum = result_.block(product.result_block).front();
-    context_.values.pool().await_unpinned(sum.elements);  // A checkpoint may still be reading it.
     ProductShape shape = geometry_.product();
     shape.element = context_.values.element();
     const hang_detection::Allowance allowance(product_allowance(shape, context_.workers.threads()));
     std::byte* left_staging = context_.values.workspace().data();
     std::byte* right_staging = left_staging + share(Side::kLeft).piece_bytes;
     std::byte* sum_staging = right_staging + share(Side::kRight).piece_bytes;
-    Part total = sum.contiguous(sum_staging);
+    Part total = sum.writable(sum_staging);
     const Part first = left.contiguous(left_staging), second = right.contiguous(right_staging);
     if (guard_) {
       guard_->add(first, second, total, product, turn);

@@ -18,7 +18,7 @@ using GroupBytes = std::array<std::byte, kWideGroupBytes>;
 // Goes forward through a piece that may be scattered.
 class Cursor {
  public:
-  explicit Cursor(const Allocation& piece, Bytes start = 0) : next_(piece.stretches().data()) {
+  explicit Cursor(Allocation& piece, Bytes start = 0) : next_(piece.writable().data()) {
     advance(start, [](std::span<std::byte>) {});
   }
 
@@ -58,7 +58,7 @@ class Cursor {
   GroupBytes copy_;
 };
 
-void append(Transport::Buffers& buffers, const Allocation& piece, Bytes begin, Bytes end) {
+void append(Transport::Buffers& buffers, Allocation& piece, Bytes begin, Bytes end) {
   Cursor(piece, begin).advance(end - begin, [&](std::span<std::byte> part) {
     buffers.push_back(part);
   });
@@ -79,30 +79,30 @@ NarrowPieces::NarrowPieces(Bytes piece_bytes, Dither dither)
       groups_(piece_bytes / kWideGroupBytes),
       dither_(dither.at(kPlaceOfDither)) {}
 
-void NarrowPieces::pack(const Allocation& piece, std::uint64_t number) const {
+void NarrowPieces::pack(Allocation& piece, std::uint64_t number) const {
   Cursor wide(piece), narrow(piece);
   for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {
     narrow.write(kNarrowGroupBytes, kernels_.narrow, wide.read(kWideGroupBytes), seed);
   });
 }
 
-void NarrowPieces::append_packed(Transport::Buffers& buffers, const Allocation& piece) const {
+void NarrowPieces::append_packed(Transport::Buffers& buffers, Allocation& piece) const {
   append(buffers, piece, 0, groups_ * kNarrowGroupBytes);
   append(buffers, piece, groups_ * kWideGroupBytes, piece_bytes_);
 }
 
-void NarrowPieces::append_room(Transport::Buffers& buffers, const Allocation& piece) const {
+void NarrowPieces::append_room(Transport::Buffers& buffers, Allocation& piece) const {
   append(buffers, piece, groups_ * (kWideGroupBytes - kNarrowGroupBytes), piece_bytes_);
 }
 
-void NarrowPieces::unpack(const Allocation& piece, std::uint64_t number) const {
+void NarrowPieces::unpack(Allocation& piece, std::uint64_t number) const {
   Cursor wide(piece), narrow(piece, groups_ * (kWideGroupBytes - kNarrowGroupBytes));
   for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {
     wide.write(kWideGroupBytes, kernels_.widen, narrow.read(kNarrowGroupBytes), seed);
   });
 }
 
-void NarrowPieces::round(const Allocation& piece, std::uint64_t number) const {
+void NarrowPieces::round(Allocation& piece, std::uint64_t number) const {
   Cursor from(piece), to(piece);
   GroupBytes narrow;
   for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {

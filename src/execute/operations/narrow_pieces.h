@@ -18,14 +18,14 @@ class NarrowPieces {
  public:
   NarrowPieces(Bytes piece_bytes, Dither dither);
 
-  void pack(const Allocation& piece, std::uint64_t number) const;
-  void append_packed(Transport::Buffers& buffers, const Allocation& piece) const;
+  void pack(Allocation& piece, std::uint64_t number) const;
+  void append_packed(Transport::Buffers& buffers, Allocation& piece) const;
 
-  void append_room(Transport::Buffers& buffers, const Allocation& piece) const;
-  void unpack(const Allocation& piece, std::uint64_t number) const;
+  void append_room(Transport::Buffers& buffers, Allocation& piece) const;
+  void unpack(Allocation& piece, std::uint64_t number) const;
 
   // Gives a piece that stays the bits that it would have had after a journey.
-  void round(const Allocation& piece, std::uint64_t number) const;
+  void round(Allocation& piece, std::uint64_t number) const;
 
   // Adds the rounding to the running error estimate, and to the bound on the elements.
   static void note_in(Magnitude& magnitude);

@@ -27,7 +27,7 @@ Allocation write(Pool& pool, const Numbers& numbers) {
 
 Numbers rounded(const Numbers& numbers, std::uint64_t number) {
   Pool pool(0, 64 * KiB);
-  const Allocation piece = write(pool, numbers);
+  Allocation piece = write(pool, numbers);
   NarrowPieces(8 * numbers.size(), {}).round(piece, number);
   return read(piece, numbers.size());
 }
@@ -73,7 +73,7 @@ TEST(NarrowPieces, AScatteredPieceArrivesWithTheBitsOfOneThatStays) {
 
     Numbers given(count);
     for (double& number : given) number = std::normal_distribution()(random);
-    const Allocation sent = write(pool, given), received = pool.allocate(8 * count);
+    Allocation sent = write(pool, given), received = pool.allocate(8 * count);
     const NarrowPieces pieces(8 * count, {});
     Transport::Buffers from, to;
     pieces.pack(sent, 7);

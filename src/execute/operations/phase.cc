@@ -273,12 +273,7 @@ void CompiledPhase::execute_and_exchange() {
   BlockThreads threads(context_, phase_);
   threads.for_each_block([&](std::uint64_t block, BlockScratch& scratch) {
     Undelivered* own = nullptr;
-    threads.exclusively([&] {
-      own = &(undelivered[block] = {take_held(block)});
-      if (!context_.plan.checks.narrow) return;
-      // They are packed in place, and a checkpoint may still be reading them.
-      for (const Piece& piece : own->pieces) context_.values.pool().await_unpinned(piece.elements);
-    });
+    threads.exclusively([&] { own = &(undelivered[block] = {take_held(block)}); });
     if (own->pieces.empty()) compute_pieces(block, scratch, threads, exchange, own->pieces);
     exchange.narrow_if_planned(block, own->pieces);
     threads.exclusively([&] {
@@ -308,9 +303,9 @@ void CompiledPhase::compute_pieces(std::uint64_t block, BlockScratch& scratch,
       if (allocate_first) exchange.allocate_block(pieces);
     });
     for (std::size_t i = 0; i < pieces.size(); ++i) {
-      const Allocation& allocation = pieces[i].elements;
-      output[i].data =
-          allocation.contiguous() ? allocation.data() : staging + i * exchange.piece_bytes();
+      Allocation& allocation = pieces[i].elements;
+      output[i].data = allocation.contiguous() ? allocation.writable_data()
+                                               : staging + i * exchange.piece_bytes();
     }
   };
   run_block(block, scratch, output, std::cref(place_output));

@@ -25,9 +25,17 @@ struct FileCheckpoint : Checkpoint {
   Weights weights;  // None: equal weights.
 };
 
+// Holds a spill up for longer than a stage takes here, as a busy disk would.
+struct SlowDisk : SpillPacer {
+  bool admit() override {
+    std::this_thread::sleep_for(std::chrono::milliseconds(3));
+    return true;
+  }
+};
+
 // Takes a checkpoint at every chance, though only one member asks for it. It reads each capture
 // only after the next operation, which has meanwhile given up the pieces, and may have had them
-// spilled.
+// spilled, late. So the read throws if any operation writes to what a capture has pinned.
 struct EagerSupervisor : Supervisor {
   Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
   std::size_t count_sections(Bytes checkpoint_size) override { return 1 + checkpoint_size % 3; }
@@ -44,6 +52,7 @@ struct EagerSupervisor : Supervisor {
 
   void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
     image = std::move(taken);
+    image->pace_spills(std::make_shared<SlowDisk>());
     latest = captures[position] = folder.path() / std::to_string(captures.size());
   }
 
