@@ -56,8 +56,25 @@ Slicing required_slicing(const Network& network, const PlanOptions& options) {
   return slicing;
 }
 
+// A job has several forms of its network, and what was found for one means nothing for another.
+void check_that_they_belong_to(const Network& network, const PlanOptions& options) {
+  const std::size_t tensors = network.inputs.size();
+  HARROW_CHECK(!options.symmetry || options.symmetry->tensors.size() == tensors);
+  HARROW_CHECK(options.environments.empty() || options.environments.size() == tensors);
+  for (const std::uint32_t leaf : options.outer_products) HARROW_CHECK(leaf < tensors);
+  for (std::size_t leaf = 0; leaf < tensors; ++leaf) {
+    const Indices& axes = network.inputs[leaf];
+    if (!options.environments.empty())
+      HARROW_CHECK(std::ranges::is_permutation(options.environments[leaf], axes));
+    if (!options.symmetry) continue;
+    for (const auto& [index, basis] : options.symmetry->tensors[leaf].axes)
+      HARROW_CHECK(std::ranges::find(axes, index) != axes.end());
+  }
+}
+
 void check_request(const Network& network, const ClusterProfile& profile,
                    const PlanOptions& options) {
+  check_that_they_belong_to(network, options);
   if (profile.nodes == 0 || profile.threads == 0) {
     throw Refused("cannot plan for {} nodes of {} threads", profile.nodes, profile.threads);
   }

@@ -64,10 +64,10 @@ struct Candidate {
 };
 
 // None if a run in this form does not fit, or is too short to pay for a proof.
-std::optional<Candidate> weigh(const Network& given, TrueNorm norm, const Submission& submission,
+std::optional<Candidate> weigh(TrueNorm norm, const Submission& submission,
                                const Planning& planning) {
   if (!fits(norm, memory_of_proof(planning))) return std::nullopt;
-  PlanOptions options = plan_options(submission.plan, given);
+  PlanOptions options = plan_options(submission.plan, norm.network);
   options.share = planning.share;
   options.search_memory = planning.memory;
   options.may_use_parts = false;
@@ -91,7 +91,7 @@ std::optional<Candidate> fastest_form(const Network& given, const norms::RealFor
   for (const Layers layers : {Layers::kMerged, Layers::kApart}) {
     std::optional<TrueNorm> norm = proof::true_norm_of(given, merged, layers);
     if (!norm || (layers == Layers::kApart && !has_large_bonds(norm->graph))) continue;
-    std::optional<Candidate> one = weigh(given, std::move(*norm), submission, planning);
+    std::optional<Candidate> one = weigh(std::move(*norm), submission, planning);
     if (one && (!best || one->time < best->time)) best = std::move(one);
   }
   return best;

@@ -34,9 +34,9 @@ class Chooser {
         kind_(kind),
         planning_(planning),
         profile_(planning.profile_for(1)),
-        options_(plan_options(submission.plan, given)) {
-    options_.share = planning.share;
-    options_.search_memory = planning.memory;
+        request_(submission.plan) {
+    // That of a real form is not known until its leaves are made, so all are weighed without.
+    request_.found_symmetry.reset();
   }
 
   std::optional<RealForm> choose(RealForm merged, LeafReader& leaves, Bytes memory) {
@@ -78,11 +78,20 @@ class Chooser {
     return found;
   }
 
-  RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path,
-                     std::vector<std::uint32_t> outer_products = {}) const {
-    PlanOptions options = options_;
+  // Options name tensors and indices, so each network has its own.
+  PlanOptions options_for(const Network& network, const std::optional<SsaPath>& path,
+                          std::vector<std::uint32_t> outer_products) const {
+    PlanOptions options = plan_options(request_, network);
+    options.share = planning_.share;
+    options.search_memory = planning_.memory;
     options.outer_products = std::move(outer_products);
     options.path = path;
+    return options;
+  }
+
+  RoughPlan estimate(const Network& network, const std::optional<SsaPath>& path,
+                     std::vector<std::uint32_t> outer_products = {}) const {
+    const PlanOptions options = options_for(network, path, std::move(outer_products));
     if (planning_.recall_rough) return planning_.recall_rough(network, profile_, options);
     return rough_plan(network, profile_, options, planning_.stop);
   }
@@ -106,7 +115,7 @@ class Chooser {
   // that it can be twice as far off for one as for another. A long job is worth the cost model's.
   void lay_out_close_rivals() {
     const auto [excess, least] = best().rank();
-    if (excess > 0 || least < kLeastTimeToLayOutForms || options_.objective != Objective::kTime)
+    if (excess > 0 || least < kLeastTimeToLayOutForms || request_.objective != Objective::kTime)
       return;
     std::erase_if(choices_, [&](const Choice& one) {
       return one.plan.excess > 0 || one.time() > kDoubtOfRoughTimes * least;
@@ -114,10 +123,11 @@ class Chooser {
     if (choices_.size() == 1) return;
     std::vector<Seconds> times;
     for (const Choice& one : choices_) {
-      PlanOptions options = options_;
-      options.path = one.plan.path;
-      times.push_back(time_if_laid_out(one.form ? one.form->network : given_, profile_, options,
-                                       planning_.stop));
+      const Network& network = one.form ? one.form->network : given_;
+      const PlanOptions options =
+          options_for(network, one.plan.path,
+                      one.form ? likely_identities(*one.form) : std::vector<std::uint32_t>());
+      times.push_back(time_if_laid_out(network, profile_, options, planning_.stop));
     }
     // Only a full search can tell whether a form fits after all. But it seldom does so in parts.
     for (std::size_t i = 0; i < times.size(); ++i) {
@@ -131,7 +141,7 @@ class Chooser {
   const RealKind kind_;
   const Planning& planning_;
   const ClusterProfile profile_;
-  PlanOptions options_;
+  PlanRequest request_;
   std::vector<Choice> choices_;
 };
 

@@ -20,6 +20,7 @@
 #include "node/accept/profile.h"
 #include "node/api/json_forms.h"
 #include "node/tunables.h"
+#include "plan/check/check_plan.h"
 #include "prepare/prepare_job.h"
 #include "tensor/blas.h"
 #include "tensor/simd/simd.h"
@@ -122,6 +123,7 @@ ExitCode PlanCommand::run() const {
   const auto began = Clock::now();
   const Plan plan = prepare_job(structure, leaves, submission, planning).plan;
   const Seconds planning_time = Clock::now() - began;
+  check_plan(plan);  // As a cluster would.
   if (!picture.empty()) File::create(picture).write(0, bytes_of(draw_plan(plan, profile)));
   const PlanReport report{plan, structure, profile, planning_time, disks};
   fmt::print("{}", format == Format::kJson ? report.json() + "\n" : report.text());
