@@ -51,6 +51,22 @@ def test_a_name_means_the_newest_job_though_an_older_one_is_restored(old, new, t
     assert number(client, 4, name="energy").id == client.job("energy").id
 
 
+def test_and_also_after_a_second_backup_to_the_same_folder(tmp_path):
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as first:
+        for _ in range(30):  # So that the older jobs have the greater ids.
+            number(first.client(), 2, name="energy")
+        succeed("backup", tmp_path, first)
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as second:
+        number(second.client(), 3, name="energy")
+        succeed("restore", tmp_path, second)
+        listing = [job.id for job in second.client().jobs()]
+        succeed("backup", tmp_path, second)
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as third:
+        succeed("restore", tmp_path, third)
+        assert [job.id for job in third.client().jobs()] == listing
+        assert third.client().job("energy").result().value == 3
+
+
 def test_a_backup_keeps_a_deletion_that_only_the_folder_has(old, new, tmp_path):
     job = multiply(old.client())
     succeed("backup", tmp_path, old)
@@ -111,11 +127,23 @@ def test_a_restore_heeds_a_drain_and_a_key_that_come_while_it_loads_files(old, n
         assert number(client, 1, idempotency_key="k").id == own.id
 
 
+def lose_files(cluster: harrow.LocalCluster, jobs: list[str]) -> None:
+    """All copies at once. A running cluster would repair the first from the third."""
+    pids = [node.pid for node in cluster.client().nodes()]
+    try:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        for job in jobs:
+            for folder in list(cluster.directory.glob(f"nodes/*/data/store/blobs/{job}")):
+                shutil.rmtree(folder, ignore_errors=True)  # Its node may not have stopped yet.
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+
+
 def test_a_backup_names_every_job_that_it_lacks(old, tmp_path):
     jobs = [multiply(old.client(), planning_seconds=0.01).id for _ in range(22)]
-    for job in jobs:
-        for folder in list(old.directory.glob(f"nodes/*/data/store/blobs/{job}")):
-            shutil.rmtree(folder, ignore_errors=True)  # Its node may be collecting the inputs.
+    lose_files(old, jobs)
     done = run_command("backup", tmp_path, "--dir", old.directory)
     assert done.returncode == 1 and all(job in done.stderr for job in jobs)
 

@@ -42,6 +42,20 @@ void raise_id_clock(Ledger& ledger, Revision taken, Revision leap) {
   }
 }
 
+Revision prefix_of(const JobId& job) {
+  return std::stoull(job.value.substr(1, kIdPrefixDigits), nullptr, 16);
+}
+
+// A job that took its id before the ids leapt would be listed before the older jobs that they leapt
+// over, and a name would mean one of those.
+Condition while_ids_have_not_leapt_over(Ledger& ledger, const JobId& job) {
+  const std::optional<Entry> leap = ledger.get(kIdOffsetKey);
+  if (leap && prefix_of(job) < kFirstIdPrefix + leap->modified + decode<Revision>(leap->value)) {
+    throw Unavailable("older jobs were restored while this one was being planned; submit it again");
+  }
+  return unchanged(kIdOffsetKey, leap);
+}
+
 }  // namespace
 
 QueueEntry queue_entry_of(const JobRecord& record) {
@@ -109,7 +123,7 @@ bool is_job_id(const JobId& job) {
 }
 
 void keep_new_ids_above(Ledger& ledger, const JobId& job) {
-  raise_id_clock(ledger, std::stoull(job.value.substr(1, kIdPrefixDigits), nullptr, 16), kIdLeap);
+  raise_id_clock(ledger, prefix_of(job), kIdLeap);
 }
 
 void begin_ids_of_era(Ledger& ledger, std::uint32_t era) {
@@ -125,6 +139,7 @@ std::optional<JobId> try_to_create_job(Ledger& ledger, const NewJob& job, Transa
   const JobId& id = job.record.id;
   Transaction transaction = std::move(with);
   transaction.conditions.push_back(absent(job_keys::record(id)));
+  transaction.conditions.push_back(while_ids_have_not_leapt_over(ledger, id));
   transaction.puts.push_back({job_keys::record(id), encode(job.record)});
   transaction.puts.push_back({job_keys::jobs_of(job.record.owner) + id.value, ""});
   transaction.puts.push_back(archive::due_mark(archive::subject_of(id)));

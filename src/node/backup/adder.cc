@@ -150,16 +150,34 @@ std::set<NodeId> Adder::load_blobs(std::span<Item> items) {
   return holders;
 }
 
+bool Adder::is_out_of_reach(const JobId& job, const BlobRecord& blob) const {
+  const std::vector<Peer> live =
+      peers_of(find_live_nodes(ledger_, {blob.holders.begin(), blob.holders.end()}));
+  return parts_.blobs.ask_holders(stored_blob(job, blob), live, stop_).confirmed.empty();
+}
+
+void Adder::require_newer_blobs(const Item& item, const archive::Snapshot& present) const {
+  const Item here{present};
+  const auto saved = item.blobs();
+  for (const auto& [key, blob] : here.blobs()) {
+    if (saved.contains(key) || !is_out_of_reach(here.job().value(), blob)) continue;
+    // Meanwhile the job may have ended, or the file may have been moved.
+    const std::optional<BlobEntry> entry = read_blob(ledger_, key);
+    if (!entry || !is_out_of_reach(here.job().value(), entry->blob)) continue;
+    throw HttpError(409,
+                    "it has {} since the backup, and no live node has that; start the nodes that "
+                    "are off, or restore into another cluster to go on from the backup",
+                    here.is_unfinished_job() ? "got another plan" : "got its result");
+  }
+}
+
 void Adder::replace_lost_blobs(const Item& item, const archive::Snapshot& present) {
   bool is_named = false;
   for (const auto& blob : item.blobs()) {
     const std::string& key = blob.first;
     const auto here = archive::record_at<BlobRecord>(present, key);
-    if (!here) continue;
     const JobId job = item.job().value();
-    const std::vector<Peer> live =
-        peers_of(find_live_nodes(ledger_, {here->holders.begin(), here->holders.end()}));
-    if (!parts_.blobs.ask_holders(stored_blob(job, *here), live, stop_).confirmed.empty()) continue;
+    if (!here || !is_out_of_reach(job, *here)) continue;
     if (item.lost.contains(blob.second.digest)) {
       ++summary_.lost_files;
       if (!std::exchange(is_named, true)) summary_.warn(job, kWasLost);

@@ -36,12 +36,16 @@ class Adder {
   // the backup has none either.
   void replace_lost_blobs(const Item& item, const archive::Snapshot& present);
 
+  // Throws HttpError if the cluster's job needs a file that is newer than the backup, and is lost.
+  void require_newer_blobs(const Item& item, const archive::Snapshot& present) const;
+
   // That of a restore which was cut short, or of a job that could not be added.
   void drop_staged_work();
 
  private:
   bool try_to_add(std::span<Item> items, const Guard& guard);
   Revision now() const;
+  bool is_out_of_reach(const JobId& job, const BlobRecord& blob) const;
   std::optional<Condition> while_held(const std::set<NodeId>& holders, Revision since) const;
   std::vector<Errand::Reply> load(const std::vector<Errand::Task>& tasks);
   std::set<NodeId> load_blobs(std::span<Item> items);

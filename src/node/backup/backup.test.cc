@@ -131,6 +131,61 @@ TEST_F(Backups, ARepeatedOneRereadsJustTheJobsThatHaveChanged) {
   EXPECT_EQ(find_job_by_call(second_.ledger, "ann", "a late call"), claimed);
 }
 
+std::uint64_t origin_of(Cluster& cluster, const JobId& job) {
+  return decode<JobRecord>(cluster.ledger.get(job_keys::record(job)).value().value).origin;
+}
+
+TEST_F(Backups, ARepeatedOneHasTheOriginsOfItsOwnCluster) {
+  const JobId same = first_.finish_job();
+  const JobId cancelled =
+      create_job(first_.ledger, {.record = {.id = new_job_id(first_.ledger), .owner = "ann"}});
+  first_.ledger.commit(ending(cancelled, {.state = JobState::kCancelled}));
+  first_.back_up(folder_);
+  second_.finish_job();
+  second_.restore(folder_);
+  // The folder then has more of this job than the cluster, and keeps its own item.
+  second_.ledger.commit(
+      {.puts = {{job_keys::end(cancelled), encode(JobEnd{.state = JobState::kFailed})}}});
+  second_.back_up(folder_);
+
+  Cluster third;
+  third.restore(folder_);
+  EXPECT_EQ(decode<JobEnd>(third.ledger.get(job_keys::end(cancelled))->value).state,
+            JobState::kCancelled);
+  for (const JobId& job : {same, cancelled}) {
+    EXPECT_NE(origin_of(second_, job), 0u);
+    EXPECT_EQ(origin_of(third, job), origin_of(second_, job));
+  }
+}
+
+TEST_F(Backups, AJobThatWasPlannedDuringARestoreIsNotListedBeforeTheRestoredOnes) {
+  for (int i = 0; i < 20; ++i) first_.finish_job();
+  const JobId restored = first_.finish_job(), planned = new_job_id(second_.ledger);
+  ASSERT_LT(planned, restored);
+  first_.back_up(folder_);
+  second_.restore(folder_);
+  EXPECT_THROW(create_job(second_.ledger, {.record = {.id = planned, .owner = "ann"}}),
+               Unavailable);
+  EXPECT_GT(second_.finish_job(), restored);
+}
+
+TEST_F(Backups, ARestoreNamesAJobWhoseNewerPlanIsLost) {
+  const JobId job =
+      create_job(first_.ledger, {.record = {.id = new_job_id(first_.ledger), .owner = "ann"}});
+  first_.back_up(folder_);
+  EXPECT_EQ(first_.restore(folder_).left_out, 0u);
+
+  const BlobRecord plan{digest(bytes_of(job.value)), 12, {first_.stores.peers()[0].id}};
+  first_.ledger.commit({.puts = {{job_keys::plan_hash(job), plan.digest.hex()},
+                                 {job_keys::leaves_blob(job, plan.digest), encode(plan)},
+                                 {job_keys::plan_blob(job, plan.digest), encode(plan)}}});
+  const Summary summary = first_.restore(folder_);
+  EXPECT_EQ(summary.left_out, 1u);
+  EXPECT_TRUE(std::ranges::any_of(summary.warnings(), [&](const std::string& line) {
+    return line.starts_with("job " + job.value + ": it has got another plan");
+  }));
+}
+
 TEST_F(Backups, OnlyTheLatestClaimReplacesTheHead) {
   const Claim earlier(folder_), later(folder_);
   EXPECT_THROW(earlier.commit(folder_.draft_head({})), Unavailable);

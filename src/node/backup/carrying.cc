@@ -84,12 +84,13 @@ Item without_damaged_records(const Folder& folder, Item item) {
 }  // namespace
 
 bool carry_over(const Folder& folder, const Item& earlier, Item& now, const Verifier& are_sound) {
-  const Item former = without_damaged_records(folder, earlier);
+  Item former = without_damaged_records(folder, earlier);
   const Reach before = reach_of(folder, former);
   Reach after = reach_of(folder, now);
   if (outlasts(worth_with(before, former), worth_with(after, now)) &&
       is_sound(folder, former, are_sound)) {
-    now = former;
+    take_origin(now.snapshot, former.snapshot);
+    now = std::move(former);
     return true;
   }
   if (!has_tasks_of(former, now)) return false;

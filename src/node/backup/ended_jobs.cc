@@ -15,8 +15,9 @@ void add_unchanged(Ledger& ledger, std::span<const Item> saved, std::set<archive
   for (const Item& item : saved) {
     const std::optional<JobId> job = item.job();
     if (!job || item.snapshot.stage != archive::kEnded || !item.lost.empty()) continue;
-    keys.insert(keys.end(), {job_keys::end(*job), job_keys::idempotency_of(*job),
-                             archive::kCalls + item.snapshot.subject});
+    keys.insert(keys.end(),
+                {job_keys::record(*job), job_keys::end(*job), job_keys::idempotency_of(*job),
+                 archive::kCalls + item.snapshot.subject});
     owners.resize(keys.size(), &item.snapshot);
     found.insert(item.snapshot.subject);
   }

@@ -1,7 +1,8 @@
-// Tells which of a backup's ended jobs the ledger still has just so, from a quarter of their keys.
+// Tells which of a backup's ended jobs the ledger still has just so, from a few of their keys.
 //
-// An ended job changes only in its end, its idempotency key and the calls that claim it. Deleting
-// it removes the end. Its result's holders change too, but a restore ignores those.
+// An ended job changes only in its end, its idempotency key and the calls that claim it, and a
+// restore may give its record an origin. Deleting it removes the end. Its result's holders change
+// too, but a restore ignores those.
 #pragma once
 
 #include <set>

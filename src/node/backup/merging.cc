@@ -1,5 +1,7 @@
 #include "node/backup/merging.h"
 
+#include <algorithm>
+
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/lifecycle.h"
 #include "ledger/users/tokens.h"
@@ -16,6 +18,11 @@ std::optional<JobId> job_of(const Snapshot& snapshot) {
   return Item{bare}.job();
 }
 
+std::optional<JobRecord> record_in(const Snapshot& snapshot) {
+  const auto job = job_of(snapshot);
+  return job ? record_at<JobRecord>(snapshot, job_keys::record(*job)) : std::nullopt;
+}
+
 std::optional<TokenRecord> token_in(const Snapshot& snapshot) {
   if (!snapshot.subject.starts_with(archive::kTokenKind) || snapshot.entries.empty()) {
     return std::nullopt;
@@ -26,9 +33,30 @@ std::optional<TokenRecord> token_in(const Snapshot& snapshot) {
 // What never changes about it. Empty if that is not known.
 std::string identity_of(const Snapshot& snapshot) {
   if (const auto token = token_in(snapshot)) return encode(std::pair(token->digest, token->user));
-  const auto job = job_of(snapshot);
-  const auto record = job ? record_at<JobRecord>(snapshot, job_keys::record(*job)) : std::nullopt;
+  const auto record = record_in(snapshot);
   return record ? encode(std::pair(record->owner, record->submitted_at)) : "";
+}
+
+void set_origin(Snapshot& snapshot, std::uint64_t origin) {
+  auto record = record_in(snapshot);
+  if (!record || record->origin == origin) return;
+  record->origin = origin;
+  snapshot.entries[job_keys::record(record->id)] = encode(*record);
+  if (auto second = record_at<Fallback>(snapshot, job_keys::fallback(record->id))) {
+    second->record.origin = origin;
+    snapshot.entries[job_keys::fallback(record->id)] = encode(*second);
+  }
+}
+
+// Wide numbers are the last resort.
+std::uint64_t count_remedies(const PlanConstraints& constraints) {
+  return constraints.wide ? 3 : unsigned{constraints.exact} + unsigned{constraints.unproved};
+}
+
+double share_left(const Worth& worth) {
+  const double summed = static_cast<double>(worth.sums) / static_cast<double>(worth.shape.tasks());
+  const double saved = worth.checkpoint_steps / std::max<double>(1, worth.shape.steps());
+  return std::max(0.0, 1 - summed - saved);
 }
 
 }  // namespace
@@ -55,20 +83,40 @@ Worth worth_of(const Item& item) {
     return {end->state == JobState::kCancelled ? kCancellation : kFailure};
   }
   const auto record = record_at<JobRecord>(item.snapshot, job_keys::record(*job));
-  if (record && record->submission) return {kInputs, record->submission->plans};
-  return {kInputs, item.snapshot.entries.contains(job_keys::fallback(*job)) ? 1u : 2u};
+  if (!record) return {kInputs};
+  const auto progress = record_at<Progress>(item.snapshot, job_keys::progress(*job));
+  // A job that keeps no submission begins again only if it must: after a doubt, or an upgrade.
+  const std::uint64_t given_up = (progress ? progress->first_attempt.tasks : 0) +
+                                 (item.snapshot.entries.contains(job_keys::fallback(*job)) ? 0 : 1);
+  return {
+      .kind = kInputs,
+      .remedies = record->submission ? count_remedies(record->submission->constraints) : given_up,
+      .plan = item.plan(),
+      .shape = record->shape.with_further_runs(progress ? progress->further_runs.size() : 0)};
+}
+
+// Two plans may have been timed on different clusters, so the earlier one must be ahead both in
+// the share that is done and in the work that is left.
+bool outlasts(const Worth& earlier, const Worth& now) {
+  if (earlier.kind == Worth::Kind::kFailure) return false;
+  if (earlier.kind != now.kind) return earlier.kind > now.kind;
+  if (earlier.remedies != now.remedies) return earlier.remedies > now.remedies;
+  if (earlier.plan == now.plan) {
+    return std::pair(earlier.sums, earlier.checkpoint_steps) >
+           std::pair(now.sums, now.checkpoint_steps);
+  }
+  return share_left(earlier) < share_left(now) &&
+         share_left(earlier) * earlier.shape.work < share_left(now) * now.shape.work;
+}
+
+void take_origin(const Snapshot& now, Snapshot& earlier) {
+  if (const auto record = record_in(now)) set_origin(earlier, record->origin);
 }
 
 void adapt(Snapshot& saved, std::uint64_t origin) {
-  if (const auto job = job_of(saved)) {
-    auto record = record_at<JobRecord>(saved, job_keys::record(*job));
-    if (origin == 0 || !record || record->origin != 0) return;
-    record->origin = origin;
-    saved.entries[job_keys::record(*job)] = encode(*record);
-    if (auto second = record_at<Fallback>(saved, job_keys::fallback(*job))) {
-      second->record.origin = origin;
-      saved.entries[job_keys::fallback(*job)] = encode(*second);
-    }
+  if (job_of(saved)) {
+    const auto record = record_in(saved);
+    if (origin != 0 && record && record->origin == 0) set_origin(saved, origin);
     return;
   }
   std::optional<TokenRecord> token = token_in(saved);

@@ -13,25 +13,29 @@ void require_no_conflict(const archive::Snapshot& saved, const archive::Snapshot
 // knows, it changes only one that is unfinished, by giving it its result.
 bool adds_to(const Item& saved, const archive::Snapshot& present);
 
-// How much of a job an item of a backup could bring back. The greater has more.
+// How much of a job an item of a backup could bring back.
 struct Worth {
   enum class Kind { kNothing, kInputs, kFailure, kCancellation, kResult, kDeletion };
 
-  Kind kind = Kind::kNothing;
-  std::uint32_t plans = 0;  // That it has had.
+  Kind kind = Kind::kNothing;  // The greater has more.
+  // The rest is for an unfinished job.
+  // It rises whenever a plan is given up since it could not give the answer.
+  std::uint64_t remedies = 0;
+  std::string plan;
+  JobShape shape = JobShape();  // With its further runs.
   std::uint64_t sums = 0;
   double checkpoint_steps = 0;
-
-  auto operator<=>(const Worth&) const = default;
 };
 
 // Apart from its work.
 Worth worth_of(const Item& item);
 
 // Whether a backup keeps the folder's earlier item of a job, in place of what the cluster has now.
-inline bool outlasts(const Worth& earlier, const Worth& now) {
-  return earlier.kind != Worth::Kind::kFailure && earlier > now;
-}
+bool outlasts(const Worth& earlier, const Worth& now);
+
+// For an earlier item that takes the place of `now`. Only this cluster's origins give the order of
+// the jobs in its backup.
+void take_origin(const archive::Snapshot& now, archive::Snapshot& earlier);
 
 // Marks a token as one that another cluster may have signed, and gives a job that has no origin
 // this one.

@@ -79,5 +79,43 @@ TEST_F(Merging, ALaterBackupErasesNothingThatOnlyTheFolderHasUnlessTheJobWasDele
   EXPECT_TRUE(outlasts(further, worth_of(unfinished)));
 }
 
+// A job of 100 steps, under a plan of its own.
+Worth with_plan(std::uint32_t plans, PlanConstraints constraints, double seconds, double steps) {
+  Item item = item_at(archive::kCreated);
+  JobRecord record{.id = job(), .shape = {.slice_steps = 100, .work = Seconds(seconds)}};
+  record.submission = {.plans = plans, .constraints = constraints};
+  item.snapshot.entries[job_keys::record(job())] = encode(record);
+  item.snapshot.entries[job_keys::plan_hash(job())] = std::to_string(plans);
+  Worth worth = worth_of(item);
+  worth.checkpoint_steps = steps;
+  return worth;
+}
+
+TEST_F(Merging, OfTwoPlansTheFolderKeepsOneThatIsFurtherAndHasLessLeft) {
+  const Worth advanced = with_plan(1, {}, 100, 41), begun_again = with_plan(3, {}, 100, 0);
+  EXPECT_TRUE(outlasts(advanced, begun_again));
+  EXPECT_FALSE(outlasts(begun_again, advanced));
+  const Worth cheaper = with_plan(2, {}, 10, 0);
+  EXPECT_FALSE(outlasts(advanced, cheaper));
+  EXPECT_FALSE(outlasts(cheaper, advanced));
+}
+
+TEST_F(Merging, ButFirstOfAllOneThatCanGiveTheAnswer) {
+  const Worth in_doubt = with_plan(3, {.unproved = true}, 100, 100);
+  const Worth wide = with_plan(2, {.exact = true, .wide = true}, 600, 0);
+  EXPECT_TRUE(outlasts(wide, in_doubt));
+  EXPECT_FALSE(outlasts(in_doubt, wide));
+  EXPECT_FALSE(outlasts(with_plan(1, {}, 100, 100), with_plan(2, {.exact = true}, 100, 0)));
+}
+
+TEST_F(Merging, WhichAPlanOfAnOlderReleaseThatWasGivenUpCannot) {
+  Worth outdated = worth_of(unfinished);
+  outdated.checkpoint_steps = 50;
+  Item renewed = unfinished;
+  renewed.snapshot.entries[job_keys::progress(job())] =
+      encode(Progress{.first_attempt = {.tasks = 2}});
+  EXPECT_FALSE(outlasts(outdated, worth_of(renewed)));
+}
+
 }  // namespace
 }  // namespace harrow::backup

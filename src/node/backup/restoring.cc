@@ -146,8 +146,12 @@ class Restorer {
     std::set<std::string> keys;  // Of the batch.
     for (std::size_t i = 0; i < items.size(); ++i) {
       Item& item = items[i];
-      or_leave_out(item, [&] { adder_.replace_lost_blobs(item, present[i]); });
-      if (!adds_to(item, present[i])) continue;
+      const bool adds = adds_to(item, present[i]);
+      or_leave_out(item, [&] {
+        adder_.replace_lost_blobs(item, present[i]);
+        if (!adds && item.is_unfinished_job()) adder_.require_newer_blobs(item, present[i]);
+      });
+      if (!adds) continue;
       adapt(item.snapshot, origin_);
       const auto key = archive::idempotency_key_in(item.snapshot);
       if (item.is_unfinished_job() || (key && !keys.insert(*key).second)) {
