@@ -14,7 +14,7 @@ SANITIZERS_address = address,undefined
 SANITIZERS_thread = thread
 # What runs on real clusters under the sanitizers, which slow the kernels too much for the rest.
 SANITIZED_TESTS = $(patsubst %,tests/test_%.py,restarting_nodes jobs care bad_input hostile_input \
-                    command_line) -k 'not intermediates_larger_than_a_node'
+                    command_line planning_at_full_size) -k 'not intermediates_larger_than_a_node'
 
 .PHONY: build wheel test test-programs test-python deployment soak mutants sanitize fuzz demo lint \
   format packages clean
