@@ -148,6 +148,21 @@ def test_a_backup_names_every_job_that_it_lacks(old, tmp_path):
     assert done.returncode == 1 and all(job in done.stderr for job in jobs)
 
 
+def test_a_restore_names_a_job_that_has_lost_a_file_which_is_newer_than_the_backup(tmp_path):
+    chain = [np.eye(64)] * 200, [(k, k + 1) for k in range(200)], (0, 200)
+    with harrow.LocalCluster(nodes=5, memory="64MiB", max_flops=1e5, instant_flops=0) as slow:
+        job = slow.client().submit(*chain, planning_seconds=0.1, whole_tensors=True, symmetry=False)
+        done = run_command("backup", tmp_path, "--dir", slow.directory, "--save-seconds=0")
+        assert done.returncode == 0 and not job.status().ended
+    with harrow.LocalCluster(nodes=5, memory="64MiB") as cluster:
+        succeed("restore", tmp_path, cluster)
+        cluster.client().job(job.id).wait(PATIENCE_SECONDS)
+        succeed("restore", tmp_path, cluster)
+        lose_files(cluster, [job.id])
+        done = run_command("restore", tmp_path, "--dir", cluster.directory)
+        assert done.returncode == 1 and f"{job.id}: it has got its result since" in done.stderr
+
+
 def test_a_checkpoint_that_the_disks_cannot_hold_is_named_and_blocks_nothing_else(tmp_path):
     def start_large_job(client: harrow.Client) -> harrow.Job:
         job = submit(client, strip(10, 250), verify=False, planning_seconds=0.1)

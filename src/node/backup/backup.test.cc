@@ -169,23 +169,6 @@ TEST_F(Backups, AJobThatWasPlannedDuringARestoreIsNotListedBeforeTheRestoredOnes
   EXPECT_GT(second_.finish_job(), restored);
 }
 
-TEST_F(Backups, ARestoreNamesAJobWhoseNewerPlanIsLost) {
-  const JobId job =
-      create_job(first_.ledger, {.record = {.id = new_job_id(first_.ledger), .owner = "ann"}});
-  first_.back_up(folder_);
-  EXPECT_EQ(first_.restore(folder_).left_out, 0u);
-
-  const BlobRecord plan{digest(bytes_of(job.value)), 12, {first_.stores.peers()[0].id}};
-  first_.ledger.commit({.puts = {{job_keys::plan_hash(job), plan.digest.hex()},
-                                 {job_keys::leaves_blob(job, plan.digest), encode(plan)},
-                                 {job_keys::plan_blob(job, plan.digest), encode(plan)}}});
-  const Summary summary = first_.restore(folder_);
-  EXPECT_EQ(summary.left_out, 1u);
-  EXPECT_TRUE(std::ranges::any_of(summary.warnings(), [&](const std::string& line) {
-    return line.starts_with("job " + job.value + ": it has got another plan");
-  }));
-}
-
 TEST_F(Backups, OnlyTheLatestClaimReplacesTheHead) {
   const Claim earlier(folder_), later(folder_);
   EXPECT_THROW(earlier.commit(folder_.draft_head({})), Unavailable);

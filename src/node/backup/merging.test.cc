@@ -16,6 +16,7 @@ Item item_at(archive::Stage stage, const std::string& owner = "ada") {
   if (stage == archive::kCreated || stage == archive::kEnded) {
     item.snapshot.entries[job_keys::record(job())] = encode(JobRecord{job(), owner});
   }
+  if (stage == archive::kCreated) item.snapshot.entries[job_keys::plan_hash(job())] = "first";
   return item;
 }
 
