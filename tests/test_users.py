@@ -17,6 +17,7 @@ import pytest
 import harrow
 
 from .support import PATIENCE_SECONDS, eventually, request, run_command
+from .test_openapi import OPERATIONS
 
 # What docs/http-api.md promises.
 REVOCATION_SECONDS = 3
@@ -84,6 +85,25 @@ def test_anothers_job_is_like_one_that_never_was(cluster, client, new_user):
     assert same_key.result(PATIENCE_SECONDS).value == 8
     assert [job.id for job in adas.jobs()] == [done.id, running.id]
     assert not client.job(running.id).status().ended
+
+
+@pytest.mark.queued
+def test_no_path_of_the_api_tells_of_anothers_job(cluster, new_user):
+    (ada, adas), (bob, _) = new_user(), new_user()
+    done = submit_trace(adas, name="secret-scan")
+    done.wait(PATIENCE_SECONDS)
+    running = submit_endless_job(adas, name="secret-scan")
+    eventually(lambda: running.status().steps_done)
+    paths = [name.split()[1] for name in OPERATIONS if name.startswith("GET ") and "{" not in name]
+    assert {"/v1/timesheet", "/v1/usage", "/v1/nodes"} <= set(paths)
+
+    def seen_by(token, path):
+        return "".join(ask(cluster, token, "GET", path, node).text for node in range(13))
+
+    for path in {*paths, "/metrics", "/metrics/cluster", "/metrics/targets"}:
+        seen = seen_by(bob, path)
+        assert not [word for word in (done.id, running.id, "secret-scan") if word in seen], path
+    assert done.id in seen_by(ada, "/v1/timesheet")
 
 
 @pytest.mark.queued
