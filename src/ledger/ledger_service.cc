@@ -261,6 +261,11 @@ bool LedgerService::leads() const {
   return roster && roster->leader == parts_->node;
 }
 
+bool LedgerService::holds_idle_vote() const {
+  return parts_->local_member.is_in_copy() &&
+         std::ranges::count(voters(), Address::parse(profile().address)) > 0;
+}
+
 std::string LedgerService::trouble() const {
   if (std::string ailment = parts_->config.ailment(); !ailment.empty()) return ailment;
   const std::string trouble = parts_->registration.trouble();

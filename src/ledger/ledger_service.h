@@ -83,6 +83,9 @@ class LedgerService {
   // Whether this node's etcd member has caught up and votes.
   bool is_voter() const;
 
+  // Whether its folder is a copy, and the ledger still counts on its vote, which it may not cast.
+  bool holds_idle_vote() const;
+
   // The newest that this node has heard of. Empty if none.
   Roster roster() const;
   // Of the nodes that vote or are about to, in the newest roster that this node has heard of.

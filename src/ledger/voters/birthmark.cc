@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/codec.h"
 
 namespace harrow {
@@ -13,21 +15,67 @@ namespace {
 using BirthTime = std::uint64_t;
 constexpr BirthTime kUnknown = 0;
 
-BirthTime birth_of(const Path& file) {
+// Room on the disk beyond the file's end. Writing over the file frees it, and `chown` does not.
+constexpr Bytes kReserve = 32 * KiB;
+
+struct Mark {
+  static constexpr std::size_t kFirstFields = 1;
+
+  BirthTime birth = kUnknown;
+  bool has_reserve = false;  // Not every file system can keep one.
+};
+
+struct Status {
+  BirthTime birth = kUnknown;
+  std::uint64_t written = 0;  // On the same scale.
+  bool has_reserve = false;
+};
+
+// None if there is no such file.
+std::optional<Status> status_of(const Path& file) {
   struct statx status {};
-  const bool is_known = ::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME, &status) == 0 &&
-                        (status.stx_mask & STATX_BTIME) != 0;
-  return is_known ? status.stx_btime.tv_sec * BirthTime{1'000'000'000} + status.stx_btime.tv_nsec
-                  : kUnknown;
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_BLOCKS, &status) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
+    if (errno == ENOSYS || errno == EPERM) return Status{};  // A container may forbid the call.
+    throw Unavailable("cannot examine {}: {}", file.string(),
+                      std::generic_category().message(errno));
+  }
+  const auto nanoseconds = [](const statx_timestamp& time) {
+    return time.tv_sec * BirthTime{1'000'000'000} + time.tv_nsec;
+  };
+  constexpr Bytes kBlock = 512;
+  return Status{(status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : kUnknown,
+                nanoseconds(status.stx_mtime), status.stx_blocks * kBlock >= kReserve};
 }
 
-bool was_copied(const Path& file) try {
-  const auto recorded = decode<BirthTime>(read_file(file));
-  const BirthTime actual = birth_of(file);
-  return recorded != kUnknown && actual != kUnknown && recorded != actual;
-} catch (const Error& error) {
-  spdlog::debug("this folder has no birthmark: {}", error.what());
+bool is_not_as_written(const Path& file, const Status& actual) try {
+  const auto mark = decode<Mark>(read_file(file));
+  return (mark.birth != kUnknown && actual.birth != kUnknown && mark.birth != actual.birth) ||
+         (mark.has_reserve && !actual.has_reserve);
+} catch (const Corrupt& error) {
+  spdlog::debug("this folder's birthmark is damaged: {}", error.what());
   return false;
+}
+
+// Only a tool that keeps times makes a file that was last written before it was born. A folder that
+// has been adopted still has such files, but they are older than its mark.
+bool has_file_put_back_since(const Path& folder, BirthTime since) {
+  namespace fs = std::filesystem;
+  if (since == kUnknown || !fs::exists(folder)) return false;
+  return std::ranges::any_of(fs::recursive_directory_iterator(folder), [&](const auto& entry) {
+    const auto status = entry.is_regular_file() ? status_of(entry.path()) : std::nullopt;
+    return status && status->birth > since && status->written < status->birth;
+  });
+}
+
+// A disk that fails to answer may hold a copy. Its mark then stays, for the next start to read.
+bool was_copied(const Path& file, const Path& log) try {
+  const std::optional<Status> actual = status_of(file);
+  return actual &&
+         (is_not_as_written(file, *actual) || has_file_put_back_since(log, actual->birth));
+} catch (const std::exception& error) {
+  spdlog::warn("this folder cannot be told from a copy: {}", error.what());
+  return true;
 }
 
 void remove_if_possible(const Path& file) {
@@ -37,8 +85,8 @@ void remove_if_possible(const Path& file) {
 
 }  // namespace
 
-Birthmark::Birthmark(const Path& folder)
-    : file_(folder / kBirthmarkFile), is_copy_(was_copied(file_)) {
+Birthmark::Birthmark(const Path& folder, const Path& log)
+    : file_(folder / kBirthmarkFile), is_copy_(was_copied(file_, log)) {
   if (is_copy_) spdlog::warn("{} is a copy, so what it holds may be out of date", folder.string());
   renew();
 }
@@ -58,11 +106,13 @@ void Birthmark::write() try {
   const Path draft = file_.string() + ".new";
   remove_if_possible(draft);
   File file = File::create(draft);
-  const std::string content = encode(birth_of(draft));
+  ::fallocate(file.descriptor(), FALLOC_FL_KEEP_SIZE, 0, kReserve);
+  const Status status = status_of(draft).value_or(Status{});
+  const std::string content = encode(Mark{status.birth, status.has_reserve});
   file.write(0, bytes_of(content));
   publish(file, file_);
-  // Its file system may not keep a birth time through a write or a renaming.
-  if (was_copied(file_)) remove_if_possible(file_);
+  // Its file system may not keep either through a write or a renaming.
+  if (is_not_as_written(file_, status_of(file_).value_or(Status{}))) remove_if_possible(file_);
 } catch (const Error& error) {
   spdlog::debug("the folder's birthmark is not renewed: {}", error.what());
 }

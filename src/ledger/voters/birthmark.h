@@ -1,5 +1,7 @@
 // Tells a node's own folder from a copy of it. The birthmark is a file that holds its own birth
 // time. `mv` within a file system and `chown` keep that time, but `cp`, `tar` and `rsync` cannot.
+// A copy that is put back over the folder may keep it too, and shows by other traces: `cp` frees
+// the room that the mark holds beyond its end, and `rsync` leaves files that predate their birth.
 //
 // A copy may be of any age, so its log does not vote: see restart_rules.h. A folder stays a copy,
 // also across restarts, until it is adopted. A folder counts as an original if its birthmark is
@@ -17,13 +19,13 @@ inline constexpr char kBirthmarkFile[] = "birthmark";
 // One thread at a time may renew it, and one adopt it. Nothing here throws.
 class Birthmark {
  public:
-  // Reads the one in `folder`, and renews it.
-  explicit Birthmark(const Path& folder);
+  // Reads the one in `folder`, and renews it. `log` is the folder of etcd's data.
+  Birthmark(const Path& folder, const Path& log);
 
   bool is_copy() const { return is_copy_; }
 
-  // Writes an original's birthmark anew. A file that is overwritten keeps its birth time, so a copy
-  // that is put back over the folder shows only if there has been a renewal since it was made.
+  // Writes an original's birthmark anew. A copy that is put back with neither of those traces shows
+  // only if there has been a renewal since it was made.
   void renew();
 
   // Makes a copy an original, once its log is gone or has been found fit to vote.

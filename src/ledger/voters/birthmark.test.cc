@@ -1,6 +1,8 @@
 #include "ledger/voters/birthmark.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <thread>
@@ -12,16 +14,33 @@ namespace {
 
 namespace fs = std::filesystem;
 
+Birthmark mark_of(const Path& folder) {
+  return {folder, folder / "log"};
+}
+
+void let_a_tick_pass() {
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));  // The times of files move in ticks.
+}
+
+// As rsync and tar do.
+void replace_keeping_its_time(const Path& file, const Path& by) {
+  let_a_tick_pass();
+  fs::remove(file);
+  fs::copy(by, file);
+  fs::last_write_time(file, fs::last_write_time(by));
+}
+
 class BirthmarkTest : public testing::Test {
  protected:
   void SetUp() override {
-    fs::create_directory(original_);
-    ASSERT_FALSE(Birthmark(original_).is_copy());
-    if (decode<std::uint64_t>(read_file(original_ / kBirthmarkFile)) == 0) {
+    fs::create_directories(original_ / "log");
+    write_file_durably(original_ / "log" / "entries", "old");
+    ASSERT_FALSE(mark_of(original_).is_copy());
+    if (read_file(original_ / kBirthmarkFile).front() == 0) {
       GTEST_SKIP() << "this file system has no birth times";
     }
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));  // They move in ticks.
-    fs::copy(original_, copy_);
+    let_a_tick_pass();
+    fs::copy(original_, copy_, fs::copy_options::recursive);
   }
 
   const TemporaryFolder root_;
@@ -29,33 +48,65 @@ class BirthmarkTest : public testing::Test {
 };
 
 TEST_F(BirthmarkTest, ACopyStaysOneAcrossRestartsUntilItIsAdopted) {
-  Birthmark(copy_).renew();
-  Birthmark mark(copy_);
+  mark_of(copy_).renew();
+  Birthmark mark = mark_of(copy_);
   EXPECT_TRUE(mark.is_copy());
   mark.adopt();
   EXPECT_FALSE(mark.is_copy());
-  EXPECT_FALSE(Birthmark(copy_).is_copy());
+  EXPECT_FALSE(mark_of(copy_).is_copy());
 }
 
 TEST_F(BirthmarkTest, AFolderThatIsRenamedIsNoCopy) {
   fs::rename(original_, root_.path() / "renamed");
   fs::permissions(root_.path() / "renamed" / kBirthmarkFile, fs::perms::owner_all);
-  EXPECT_FALSE(Birthmark(root_.path() / "renamed").is_copy());
+  EXPECT_FALSE(mark_of(root_.path() / "renamed").is_copy());
 }
 
 TEST_F(BirthmarkTest, ACopyShowsThoughItIsWrittenOverTheOriginalsFiles) {
-  Birthmark(original_).renew();
+  mark_of(original_).renew();
   std::ofstream(original_ / kBirthmarkFile) << read_file(copy_ / kBirthmarkFile);
-  EXPECT_TRUE(Birthmark(original_).is_copy());
+  EXPECT_TRUE(mark_of(original_).is_copy());
+}
+
+TEST_F(BirthmarkTest, ItDoesSoEvenIfTheMarkWasNotRenewedInBetween) {
+  struct stat status {};
+  ASSERT_EQ(::stat((original_ / kBirthmarkFile).c_str(), &status), 0);
+  if (status.st_blocks <= 8) GTEST_SKIP() << "this file system reserves no room";
+  std::ofstream(original_ / kBirthmarkFile) << read_file(copy_ / kBirthmarkFile);
+  EXPECT_TRUE(mark_of(original_).is_copy());
+}
+
+TEST_F(BirthmarkTest, ALogThatIsPutBackShowsThoughTheMarkIsLeftAlone) {
+  replace_keeping_its_time(original_ / "log" / "entries", copy_ / "log" / "entries");
+  Birthmark mark = mark_of(original_);
+  EXPECT_TRUE(mark.is_copy());
+  mark.adopt();
+  EXPECT_FALSE(mark_of(original_).is_copy());
+}
+
+TEST_F(BirthmarkTest, NewFilesOfTheLogAndANewOwnerMakeNoCopy) {
+  write_file_durably(original_ / "log" / "more", "new");
+  let_a_tick_pass();
+  for (const auto& entry : fs::recursive_directory_iterator(original_))
+    ASSERT_EQ(::chown(entry.path().c_str(), ::getuid(), ::getgid()), 0);
+  EXPECT_FALSE(mark_of(original_).is_copy());
+}
+
+TEST_F(BirthmarkTest, AMarkThatCannotBeReadDecidesNothingForGood) {
+  const Path file = copy_ / kBirthmarkFile, aside = root_.path() / "aside";
+  fs::rename(file, aside);
+  fs::create_symlink(file, file);  // Any look at it fails.
+  EXPECT_TRUE(mark_of(copy_).is_copy());
+  EXPECT_TRUE(fs::is_symlink(file));
 }
 
 TEST_F(BirthmarkTest, WithoutARecordedTimeAFolderCountsAsAnOriginal) {
   for (const std::string& content : {encode(std::uint64_t{0}), std::string("damaged")}) {
     write_file_durably(copy_ / kBirthmarkFile, content);
-    EXPECT_FALSE(Birthmark(copy_).is_copy());
+    EXPECT_FALSE(mark_of(copy_).is_copy());
   }
   fs::remove(copy_ / kBirthmarkFile);
-  EXPECT_FALSE(Birthmark(copy_).is_copy());
+  EXPECT_FALSE(mark_of(copy_).is_copy());
 }
 
 }  // namespace

@@ -537,6 +537,12 @@ void ClientApi::list_routes(const HttpRequest&, const Reply& reply) {
 }
 
 void ClientApi::health(const HttpRequest& request, const Reply& reply) {
+  // Whoever moves folders goes on to the next node once this one is healthy.
+  if (ledger_service_.holds_idle_vote()) {
+    throw Unavailable(
+        "this node's folder is a copy, so the cluster's database is a copy short until the node "
+        "has joined it anew; stop no other node before then");
+  }
   const nlohmann::json health{{"node", ledger_service_.profile().id.value},
                               {"format", own_version().format},
                               {"time", wall_now().count()},

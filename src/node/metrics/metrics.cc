@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "base/counters.h"
 #include "base/timesheet.h"
 #include "base/version.h"
+#include "ledger/jobs/keys.h"
 #include "ledger/jobs/status.h"
 #include "ledger/nodes/full_disks.h"
 #include "ledger/roles/election.h"
@@ -68,7 +70,7 @@ HttpResponse node_page(const NodeConfig& config, const NodeParts& parts,
   Exposition page;
   page.add("build_info", "Always 1.", "version", {{own_version().text(), 1}});
   page.add("node_ready", "1 if it is registered and fit, and the ledger answers it.",
-           parts.self() && ledger_service.trouble().empty());
+           parts.self() && ledger_service.trouble().empty() && !ledger_service.holds_idle_vote());
   page.add("node_voter", "1 if its etcd member votes.", ledger_service.is_voter());
   page.add("node_busy", "1 if it is in a gang.", parts.gang_memory.has_gang());
   page.add("node_memory_bytes", "Its private memory, which the cap bounds.", private_memory());
@@ -139,9 +141,22 @@ HttpResponse targets_page(const NodeParts& parts) {
   return list.finish();
 }
 
-HttpResponse timesheet_page(const NodeParts& parts) {
+std::vector<Stint> stints_of(const Caller& caller, Ledger& ledger) {
+  std::vector<Stint> stints = timesheet().stints();
+  if (caller.administrator) return stints;
+  const std::string index = job_keys::jobs_of(caller.owner);
+  std::set<std::string> keys, own;
+  for (const Stint& stint : stints) keys.insert(index + stint.job.value);
+  for (const std::optional<Entry>& entry : ledger.get_all({keys.begin(), keys.end()})) {
+    if (entry) own.insert(entry->key);
+  }
+  std::erase_if(stints, [&](const Stint& stint) { return !own.contains(index + stint.job.value); });
+  return stints;
+}
+
+HttpResponse timesheet_page(const NodeParts& parts, const Caller& caller) {
   JsonList list("stints", parts.disk);
-  for (const Stint& stint : timesheet().stints()) {
+  for (const Stint& stint : stints_of(caller, parts.ledger)) {
     list.add(to_text({{"activity", name_of(stint.activity)},
                       {"job", stint.job.value},
                       {"members", stint.members},
@@ -165,17 +180,18 @@ void serve_metrics(const NodeConfig& config, const NodeParts& parts,
                    const LedgerService& ledger_service) {
   const auto add = [&](const char* path, auto make_page) {
     const bool needs_no_ledger = path == std::string_view("/metrics");
-    parts.server.route({.method = "GET",
-                        .path = path,
-                        .access = Access::kUser,
-                        .lane = Lane::kSlow,
-                        .tolerates_outage = needs_no_ledger},
-                       [make_page](const HttpRequest&) { return make_page(); });
+    parts.server.route(
+        {.method = "GET",
+         .path = path,
+         .access = Access::kUser,
+         .lane = Lane::kSlow,
+         .tolerates_outage = needs_no_ledger},
+        [make_page](const HttpRequest& request) { return make_page(request.caller); });
   };
-  add("/metrics", [&] { return node_page(config, parts, ledger_service); });
-  add("/metrics/cluster", [&] { return cluster_page(config, parts.ledger); });
-  add("/metrics/targets", [&] { return targets_page(parts); });
-  add("/v1/timesheet", [&] { return timesheet_page(parts); });
+  add("/metrics", [&](const Caller&) { return node_page(config, parts, ledger_service); });
+  add("/metrics/cluster", [&](const Caller&) { return cluster_page(config, parts.ledger); });
+  add("/metrics/targets", [&](const Caller&) { return targets_page(parts); });
+  add("/v1/timesheet", [&](const Caller& caller) { return timesheet_page(parts, caller); });
 }
 
 }  // namespace harrow

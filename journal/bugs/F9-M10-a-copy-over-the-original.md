@@ -1,0 +1,40 @@
+# M10. A recent copy that was put back over a voter's folder went unnoticed
+
+Fixed, but for `rsync --inplace`. Found by an independent test of copied folders at `37f04efe`.
+
+## How it showed
+
+The five voters' folders were copied, a job was confirmed and a token revoked, and the power failed. After `cp -a copy/. folder` the old ledger served: the job got 404, and the token 200.
+
+## Cause
+
+The birthmark holds its own birth time, and a file that is overwritten keeps that. So the copy showed only if the mark had been made anew since, which happens every 30 s.
+
+By reading, any error while the mark was read counted as "no mark". The mark was then written anew, which made a copy an original for good.
+
+## Options
+
+| | why not |
+|---|---|
+| Renew the mark whenever the log grows. | etcd writes by itself, so the renewal always lags. It only shortens the window, at one more sync each time. |
+| Compare the time of a file's last change of status. | `chown -R` changes that too, and containers do it at every start. The cluster would wait for `harrow recover`. |
+| Make the mark a symbolic link, which `cp` must replace. | It cannot hold its own birth time, and breaks `shutil.copytree`. |
+| **Look for the traces that the copying itself leaves.** | Chosen: it has no window. |
+
+## Fix
+
+- The mark holds 32 KiB of the disk beyond its end. Whatever writes over a file truncates it first, which frees that room. `chown`, `chmod` and `mv` do not. The mark says whether its file system gave the room.
+- `rsync` skips the unchanged mark, and replaces the log's files with ones that have their old times. A file that was last written before it was born can only come from such a tool. It counts if it was born after the mark, so an adopted copy does not show again.
+- A mark that cannot be read counts as a copy's for this start, and is left as it is.
+
+## What is left
+
+`rsync --inplace` leaves neither trace. It is noticed only if the copy is older than the last renewal. So is any overwriting on a file system that reserves no room, such as ZFS.
+
+## Tests
+
+Four in `BirthmarkTest`, and `test_copies_that_are_put_back_over_the_voters_folders_at_once_are_noticed`.
+
+## Cost
+
+32 KiB on each node, and a look at the log's files at the start.
