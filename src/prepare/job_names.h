@@ -5,9 +5,9 @@
 
 namespace harrow {
 
-// As new_job_id() makes them.
+// As new_job_id() makes them. All of its digits may vary, since a recovery makes the ids leap.
 inline bool has_form_of_job_id(std::string_view text) {
-  return text.size() == 20 && text.starts_with("j2") &&
+  return text.size() == 20 && text.starts_with('j') &&
          text.find_first_not_of("0123456789abcdef", 1) == std::string_view::npos;
 }
 

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "base/codec.h"
+#include "ledger/jobs/lifecycle.h"
+#include "ledger/memory_ledger.h"
 
 namespace harrow {
 namespace {
@@ -12,6 +14,15 @@ using testing::ThrowsMessage;
 
 void expect_refused(const std::string& options, const std::string& reason) {
   EXPECT_THAT([&] { parse_submission(options); }, ThrowsMessage<Refused>(HasSubstr(reason)));
+}
+
+TEST(Submission, NoNameHasTheFormOfAnIdOfAnyEra) {
+  for (const std::uint32_t era : {0u, 1'800'000'000u, UINT32_MAX}) {
+    MemoryLedger ledger;
+    begin_ids_of_era(ledger, era);
+    expect_refused(fmt::format(R"({{"name": "{}"}})", new_job_id(ledger)),
+                   "the form of a job's id");
+  }
 }
 
 TEST(Submission, EveryOptionSurvivesItsJson) {
