@@ -9,6 +9,7 @@ from bench.workloads.disguise import shuffle
 from bench.workloads.lattice import Lattice
 from bench.workloads.problem import Cost, Problem, Scaled
 from bench.workloads.standard import SINGLE_JOBS, Recipe
+from harrow.network import as_network
 
 from .networks import random_network
 from .support import (
@@ -164,10 +165,16 @@ def test_loss_spread_over_a_job_of_65536_slices_raises_inexact(client, field):
 
 @pytest.mark.parametrize("field", FIELDS)
 def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, field):
+    """One check in a hundred is so near the answer, by luck, that it leaves no doubt. So the result
+    has eight copies of the value, each with noise of its own, and the worst of them counts."""
     problem = widened(lossy.second_eigenvector(field_of(field), 3))
-    job = submit(client, problem, gang_size=5)
+    arrays = [np.stack([array] * 8) for array in problem.arrays]
+    network = as_network(arrays, [("copy", *labels) for labels in problem.inputs], ["copy"])
+    network.structure.joint = ["copy"]
+    job = client.submit(network, optimize=problem.ssa_path, gang_size=5)
     result = job.result(PATIENCE_SECONDS)
-    assert_right(problem, result)
+    for copy in result:
+        assert_right(problem, copy)
     status = job.status()
     assert result.stats.runs > 2
     assert status.steps_done == status.steps_total >= result.stats.runs * (len(problem.arrays) - 1)
