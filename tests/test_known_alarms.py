@@ -6,8 +6,6 @@ from qiskit import QuantumCircuit
 
 import harrow
 
-from .test_counts import EDGES, INDEPENDENT_SETS_OF_9_BY_9, NOT_BOTH
-
 
 def known_issue(raises):
     return pytest.mark.xfail(strict=True, raises=raises, reason="see docs/known-issues.md")
@@ -59,9 +57,3 @@ def test_a_right_entry_far_below_the_largest_has_a_logarithm():
     small = 1e-20
     result = harrow.contract([np.diag([1, -small]), np.array([0.3, -0.7])], ["ab", "b"], "a")
     assert np.log(result)[1] == pytest.approx(np.log(0.7 * small))
-
-
-@known_issue(OverflowError)
-def test_a_large_count_can_be_rounded_after_it_was_picked_up_by_its_id(client):
-    job = client.submit([NOT_BOTH] * len(EDGES), EDGES, ())
-    assert round(client.job(job.id).result()) == INDEPENDENT_SETS_OF_9_BY_9

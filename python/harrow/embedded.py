@@ -18,7 +18,6 @@ import numpy as np
 
 from . import command, library
 from .client.client import Client
-from .counts import Counting, may_be_exact_count
 from .environments import element_type, read_environments
 from .errors import Inexact, Refused
 from .inherited_errors import InheritedErrors
@@ -238,13 +237,11 @@ def _run(
     options = engine_options(network.structure, optimize, options, len(network.factors))
     summary, content = _run_here(network, options)
     if network.structure.sample_index:
-        return read_samples(summary, content.tobytes(), network.structure, Counting.of(network))
+        return read_samples(summary, content.tobytes(), network.structure)
     if summary["environments"]:
         return read_environments(summary, content.tobytes(), network.structure)
     numbers = content.view(element_type(summary))
-    result = checked_result(summary, numbers, network.structure)
-    counting = Counting.of(network) if may_be_exact_count(result) else None
-    return counting.proved(result) if counting else result
+    return checked_result(summary, numbers, network.structure)
 
 
 def _run_here(network: Network, options: dict[str, Any]) -> tuple[Any, np.ndarray]:

@@ -83,8 +83,8 @@ def _logarithm(result: Result, dtype: np.dtype) -> Result:
     is_real = not jnp.issubdtype(dtype, jnp.complexfloating)
     if not result or (is_real and result.mantissa.real < 0):
         raise ValueError(f"the network's value is {result}, which has no logarithm in {dtype}")
+    value = result.log()
     environments = result.environments and tuple(one / result for one in result.environments)
-    value = np.log(complex(result.mantissa)) + result.exp2 * math.log(2)
     return Result(value, 0, result.error_estimate, result.stats, environments=environments)
 
 

@@ -62,6 +62,9 @@ def checked_result(
     atol = with_own_axes(atol_of(summary), shared.own_axes or ())
     result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol)
     result = result._with(precision=precision_of(summary), _low_parts=low_parts)
+    # An earlier release does not say.
+    if not (summary.get("may_cancel", True) or summary.get("may_underflow", True)):
+        result = result._with(_has_relative_errors=True)
     return result if found else unless_inexact(summary, result)
 
 

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .counts import Counting
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
@@ -21,7 +20,8 @@ from .values.entries import Atol, normalised, quiet
 # By their numbers in a record. No sample is certified.
 _ASSURANCES = ("unchecked", "measured", "bounded")
 _STRONGEST = len(_ASSURANCES) - 1
-_HEAD = [("assurance", "u1"), ("inexact", "u1"), ("wide", "u1"), ("unused", "u1"), ("runs", "<u4")]
+_HEAD = [("assurance", "u1"), ("inexact", "u1"), ("wide", "u1"), ("claims", "u1"), ("runs", "<u4")]
+_NOTHING_CANCELS_OR_UNDERFLOWS = 0b110  # Among the claims.
 _PRECISIONS = ("double", "wide")
 _OUTPUT_HEAD = [("exp2", "<i8"), ("error_estimate", "<f8"), ("log2_error", "<f8")]
 
@@ -38,7 +38,6 @@ class Results(Sequence[Result]):
     _axes: list[int]  # Of a sample's result: those that run over such problems.
     _structure: Structure | None
     stats: Stats  #: Of the whole job.
-    _counting: Counting | None = None
     _atol: Atol | None = None
 
     def __len__(self) -> int:
@@ -114,12 +113,14 @@ class Results(Sequence[Result]):
         if self._axes:
             whole = _as_problems(record, self._axes, labels, self._atol)
             stats = Stats(self.stats, runs=int(record["runs"].max()))
-            return self._proved(whole._with(stats=stats))
+            return whole._with(stats=stats)
 
-        level, cause, is_wide, _, runs, value, *environments = record.item()
+        level, cause, is_wide, claims, runs, value, *environments = record.item()
         assurance = _ASSURANCES[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
         result = result._with(precision=_PRECISIONS[is_wide], _atol=self._atol)
+        if claims & _NOTHING_CANCELS_OR_UNDERFLOWS == _NOTHING_CANCELS_OR_UNDERFLOWS:
+            result = result._with(_has_relative_errors=True)
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
             outputs = [one._with(_atol=self._atol) for one in outputs]
@@ -127,10 +128,7 @@ class Results(Sequence[Result]):
         if cause:
             reason = reason_of_loss(f"{name} has lost digits", CAUSES[cause], result.error_estimate)
             raise Inexact(result, CAUSES[cause], reason)
-        return self._proved(result)
-
-    def _proved(self, result: Result) -> Result:
-        return self._counting.proved(result) if self._counting else result
+        return result
 
 
 def no_results(shape: Sequence[Any]) -> Results:
@@ -139,10 +137,7 @@ def no_results(shape: Sequence[Any]) -> Results:
 
 
 def read_samples(
-    summary: dict[str, Any],
-    content: Any,
-    structure: Structure | None,
-    counting: Counting | None = None,
+    summary: dict[str, Any], content: Any, structure: Structure | None
 ) -> Results | Result:
     """One Result if all the samples' indices are axes of the output."""
     words = np.frombuffer(content, "<i8")
@@ -152,7 +147,7 @@ def read_samples(
     shape, axes = summary["samples"]["shape"], summary["samples"]["axes"]
     records = np.frombuffer(content, _record_type(element_type(summary), shapes), math.prod(shape))
     results = Results(
-        records.reshape(shape), axes, structure, Stats(summary["stats"]), counting, atol_of(summary)
+        records.reshape(shape), axes, structure, Stats(summary["stats"]), atol_of(summary)
     )
     return results._result_of(results._records, "") if len(axes) == len(shape) else results
 

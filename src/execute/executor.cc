@@ -382,7 +382,7 @@ class Executor::Member {
     } else if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
       execute_gradient(context_, *gradient);
     } else if (const auto* observe = std::get_if<Observe>(&operation.action)) {
-      execute_observe(context_, *observe);
+      execute_observe(context_, *observe, loader_->gauge(task.run));
     } else if (const auto* take = std::get_if<Take>(&operation.action)) {
       execute_take(context_, *take);
     } else if (const auto* join = std::get_if<Join>(&operation.action)) {

@@ -5,6 +5,7 @@
 
 #include "base/pages.h"
 #include "base/scratch_volume.h"
+#include "execute/accuracy/bound.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/product_bound.h"
 #include "execute/accuracy/tunables.h"
@@ -322,10 +323,10 @@ struct Product {
 };
 
 // Of the whole, whose problems have each passed. None if it is in doubt.
-std::optional<Accuracy> judge(const Network& network, const ProblemBounds& found,
-                              const AccuracyGoal& goal) {
+std::optional<Accuracy> judge(const Network& network, const LeafFile& leaf_file,
+                              const ProblemBounds& found, const AccuracyGoal& goal) {
   if (found.in_doubt || found.largest < kFaintestProblem) return std::nullopt;
-  const Checks checks = assure(goal, found.error / found.largest, found.largest);
+  Checks checks = assure(goal, found.error / found.largest, found.largest);
   if (checks.assurance == Assurance::kMeasured) return std::nullopt;
   const Evidence evidence{
       .runs = {0}, .largest = found.largest, .running = {.rounding = found.error}};
@@ -335,7 +336,10 @@ std::optional<Accuracy> judge(const Network& network, const ProblemBounds& found
     if (found.least < kFaintestProblem * std::max(found.largest, 1.0)) return std::nullopt;
     accuracy.problems = {.axes = axes, .error_of_others = found.relative_error};
   }
-  return accuracy;
+  // Its bound holds with signs too. Reading the tensors again may take as long as their product.
+  if (!all_non_negative(leaf_file)) checks.rounding_bound = 0;
+  checks.has_whole_terms = may_hide_last_unit(accuracy) && all_counts(leaf_file);
+  return with_claims(std::move(accuracy), checks, evidence);
 }
 
 }  // namespace
@@ -363,7 +367,7 @@ std::optional<EmbeddedResult> multiply_directly(const Network& network, const Le
   Product product{network, leaves, goal, supervisor, arrays};
   if (!product.result) return std::nullopt;
   const std::optional<Accuracy> accuracy =
-      judge(network, is_looped ? product.in_loops() : product.as_matrices(*roles), goal);
+      judge(network, leaf_file, is_looped ? product.in_loops() : product.as_matrices(*roles), goal);
   if (!accuracy) return std::nullopt;
   arrays.move_first_to(result_file);
 

@@ -76,6 +76,16 @@ std::optional<Split> best_split(const Network& network, const Indices& axes,
   return best;
 }
 
+// Whether each row is a multiple of just one of the rows that were kept.
+bool keeps_terms(const Factors& factors) {
+  for (auto row = factors.left.begin(); row != factors.left.end();) {
+    const auto next = row + static_cast<std::ptrdiff_t>(factors.rank);
+    if (std::count_if(row, next, [](Complex entry) { return entry != 0.0; }) > 1) return false;
+    row = next;
+  }
+  return factors.change == 0;
+}
+
 bool is_junction(const Indices& axes) {
   return std::set(axes.begin(), axes.end()).size() >= 2 * kLeastSideAxes;
 }
@@ -120,7 +130,7 @@ class Splitter {
   SplitNetwork finish() {
     writer_.finish();
     result_.element = writer_.element();
-    return {std::move(result_), has_shifted_copies_};
+    return {std::move(result_), has_shifted_copies_, keeps_terms_};
   }
 
  private:
@@ -139,6 +149,7 @@ class Splitter {
     result_.labels.emplace_back();
     split.left_axes.push_back(bond);
     split.right_axes.insert(split.right_axes.begin(), bond);
+    keeps_terms_ &= keeps_terms(split.factors);
     std::vector copies{split.factors};
     for (std::uint32_t pair = 0; split.shifts && pair < rules_.shifted_pairs; ++pair) {
       const auto [plus, minus] = split.shifts->draw(random_, network_.element);
@@ -162,6 +173,7 @@ class Splitter {
   LeafWriter writer_;
   Network result_;
   bool has_shifted_copies_ = false;
+  bool keeps_terms_ = true;
   std::mt19937_64 random_;
 };
 

@@ -20,6 +20,8 @@ struct SplitRules {
 struct SplitNetwork {
   Network network;  // The old indices keep their numbers, and the tensors their order.
   bool has_shifted_copies = false;
+  // No entry has become a sum of several products, so the network has the terms that it had.
+  bool keeps_terms = true;
 };
 
 // Writes the new network's values to `split_file`. None if too few tensors split to matter.

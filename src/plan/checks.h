@@ -100,6 +100,13 @@ struct Checks {
   // Of the checks' random numbers. It is 0 in plans of format 7 and before.
   std::uint64_t seed = 0;
   LoudRun loud_run = LoudRun::kNever;
+  // Every term of the network is a whole number: see execute/accuracy/bound.h. It counts only
+  // beside a `rounding_bound`.
+  bool has_whole_terms = false;
+  // The checks' gauge covers sweeps, eigenvalues, environments and the mirror too. It is false in
+  // plans of format 9, whose runs would lose their meaning. See execute/accuracy/gauge.h.
+  bool gauges_every_kind = false;
+  std::vector<std::uint32_t> leaves_without_gauge;
 
   static constexpr std::size_t kFirstFields = 5;
 
@@ -157,11 +164,24 @@ struct Accuracy {
   // The result has low parts too, and the errors are those of both parts: see
   // execute/wide/results.h.
   bool has_low_parts = false;
+  // What is proved of the answer's run. The defaults claim nothing, and are all that results of
+  // formats 6 to 9 say. If nothing can cancel or underflow, `error_estimate` also holds for each
+  // element relative to itself.
+  bool is_exact = false;
+  bool may_cancel = true;
+  bool may_underflow = true;
 
   static constexpr std::size_t kFirstFields = 4;
 
   // Why the whole, or else one of its problems, is inexact.
   Inexactness any_inexactness() const { return problems ? problems->cause : inexactness; }
+
+  // For the verdict on several outputs or samples: it keeps what is proved of the other too.
+  void share_claims_with(const Accuracy& other) {
+    is_exact &= other.is_exact;
+    may_cancel |= other.may_cancel;
+    may_underflow |= other.may_underflow;
+  }
 };
 
 }  // namespace harrow

@@ -88,6 +88,7 @@ class Forms {
   const Planning& planning_;
   std::optional<Submission> symmetric_;  // With the symmetry of `network_`, once that was sought.
   bool may_split_ = true;
+  bool has_split_terms_ = false;
   bool keeps_signs_ = false;  // It is a fermionic norm, whose signs are carried by axes.
   bool is_spent_ = false;     // A real form has replaced the leaves, so no other is left.
   std::optional<TemporaryFolder> scratch_;
@@ -110,7 +111,10 @@ PreparedJob Forms::first_that_fits(std::span<const Form> ranking) {
   for (const Form& form : ranking) {
     if (is_spent_) break;
     try {
-      if (Job job = (this->*form.plan)()) return std::move(*job);
+      if (Job job = (this->*form.plan)()) {
+        job->has_split_terms = has_split_terms_;
+        return std::move(*job);
+      }
     } catch (const Refused& refusal) {
       if (form.refusal == Refusal::kDecisive && dynamic_cast<const TooLarge*>(&refusal)) throw;
       if (!told && form.refusal != Refusal::kForgotten) told = std::current_exception();
@@ -287,6 +291,7 @@ std::optional<SplitNetwork> Forms::split(const SplitRules& rules) {
 void Forms::adopt(SplitNetwork split) {
   leaf_file_.replace_with(split_file_.value());
   network_ = std::move(split.network);
+  has_split_terms_ |= !split.keeps_terms;
   symmetric_.reset();
 }
 

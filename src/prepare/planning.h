@@ -43,6 +43,7 @@ struct PreparedJob {
   // If the plan leaves the accuracy in doubt, the submission is prepared again with these: in
   // whole doubles after rounded splits or narrow exchanges, and otherwise in wide numbers.
   std::optional<PlanConstraints> if_in_doubt;
+  bool has_split_terms = false;  // A split has made several terms of one: see SplitNetwork.
 };
 
 // Of all that decides a plan. Labels do not.

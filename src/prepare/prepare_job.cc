@@ -2,9 +2,12 @@
 
 #include <map>
 
+#include "base/version.h"
 #include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/bound.h"
 #include "execute/accuracy/problems.h"
 #include "execute/accuracy/seed.h"
+#include "network/outer_products.h"
 #include "prepare/certified_circuits.h"
 #include "prepare/forms.h"
 #include "prepare/narrowing.h"
@@ -36,8 +39,22 @@ Planning remembering_refusals(Planning planning) {
   return planning;
 }
 
-void randomize_checks(Plan& plan, const LeafFile& leaf_file) {
-  if (plan.checks.assurance == Assurance::kMeasured) plan.checks.seed = seed_of_leaves(leaf_file);
+// Nodes of format 9 refuse a plan that has a field of format 10.
+bool may_use_format_10(const Planning& planning) {
+  return active_format() >= 10 || planning.profile_for(1).embedded;
+}
+
+// `leaf_file` is the plan's by now. `is_count` tells of the leaves as they were given.
+void finish_checks(PreparedJob& job, const LeafFile& leaf_file, bool is_count,
+                   const Planning& planning) {
+  Checks& checks = job.plan.checks;
+  if (checks.assurance == Assurance::kMeasured) checks.seed = seed_of_leaves(leaf_file);
+  if (!may_use_format_10(planning)) return;
+  checks.has_whole_terms = is_count && !job.has_split_terms;
+  checks.gauges_every_kind = true;
+  // A real form may load these as their marginals, whose product would not have their gauge.
+  if (!job.plan.given_network.empty())
+    checks.leaves_without_gauge = find_outer_products(job.plan.network, leaf_file);
 }
 
 }  // namespace
@@ -50,18 +67,21 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
                            !may_have_rounded_entries(network, given);
   const Submission submission = in_its_precision(network, given);
   if (planning.sum_disks) require_room_for_result(network, *planning.sum_disks);
+  const bool is_count = leaf_file && all_counts(*leaf_file);
   if (submission.plan.is_sweep()) {
-    Plan plan = prepare_sweep(network, leaf_file, submission, planning);
-    if (leaf_file) randomize_checks(plan, *leaf_file);
-    return {std::move(plan)};
+    PreparedJob job{prepare_sweep(network, leaf_file, submission, planning)};
+    if (leaf_file) finish_checks(job, *leaf_file, is_count, planning);
+    return job;
   }
   if (network.sample_index) {
     const auto plan_one = [](const Network& one, const Submission& request, const Planning& with) {
       return plan_as_given(one, std::nullopt, request, with);
     };
-    Plan plan = prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
-    if (leaf_file) randomize_checks(plan, leaf_file->with_identity(plan.leaf_identity));
-    return {std::move(plan)};
+    PreparedJob job =
+        prepare_samples(std::move(network), leaf_file, submission, planning, plan_one);
+    if (leaf_file)
+      finish_checks(job, leaf_file->with_identity(job.plan.leaf_identity), is_count, planning);
+    return job;
   }
   if (!leaf_file) return {plan_as_given(network, leaf_file, submission, planning)};
 
@@ -73,7 +93,7 @@ PreparedJob prepare_job(Network network, std::optional<LeafFile> leaf_file, cons
                                        planning, is_second ? 1 - kRoundedSplitShareOfDisk : 1)));
   job.plan.leaf_identity = leaf_file->identity;
   job.plan.checks.problem_axes = problem_axes;
-  randomize_checks(job.plan, *leaf_file);
+  finish_checks(job, *leaf_file, is_count, planning);
   if (tries_proof) certify_if_cheaper(job, *leaf_file, submission, planning);
   if (!submission.constraints.exact) narrow_if_faster(job, leaf_file->path, planning);
   HARROW_CHECK(is_wide(job.plan.program.element) == submission.constraints.wide);

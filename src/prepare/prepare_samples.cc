@@ -13,16 +13,16 @@ namespace harrow {
 namespace {
 
 // Uses the diagonals that all samples have, and splits shared tensors where that is exact.
-Network in_cheaper_form(Network network, LeafFile& leaf_file, const Submission& submission,
-                        const Planning& planning) {
+SplitNetwork in_cheaper_form(Network network, LeafFile& leaf_file, const Submission& submission,
+                             const Planning& planning) {
   network = with_diagonals_joined(std::move(network), leaf_file, submission);
   const TemporaryFolder scratch(leaf_file.path.parent_path());
   const LeafFile split_file = LeafFile::fresh(scratch.path() / "split");
   auto split = split_if_cheaper(network, leaf_file, split_file, submission, {},
                                 planning.memory.value_or(UINT64_MAX), planning.stop);
-  if (!split) return network;
+  if (!split) return {std::move(network)};
   leaf_file.replace_with(split_file);
-  return std::move(split->network);
+  return std::move(*split);
 }
 
 void sort_leaves(const Network& network, const Samples& samples, LeafFile& leaf_file,
@@ -72,10 +72,16 @@ Plan best_of_searches(const Network& network, std::uint64_t count, Submission su
 
 }  // namespace
 
-Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submission submission,
-                     Planning planning, const PlanOneSample& plan_one) {
+PreparedJob prepare_samples(Network network, std::optional<LeafFile> leaf_file,
+                            Submission submission, Planning planning,
+                            const PlanOneSample& plan_one) {
   const std::vector<std::uint32_t> problem_axes = find_problem_axes(network);
-  if (leaf_file) network = in_cheaper_form(std::move(network), *leaf_file, submission, planning);
+  bool has_split_terms = false;
+  if (leaf_file) {
+    SplitNetwork cheaper = in_cheaper_form(std::move(network), *leaf_file, submission, planning);
+    network = std::move(cheaper.network);
+    has_split_terms = !cheaper.keeps_terms;
+  }
   Samples samples = take_samples(network, problem_axes);
   samples.sorted = !planning.profile_for(1).embedded || needs_sorting(network, samples);
   if (submission.plan.environments && !samples.output_axes.empty()) {
@@ -106,7 +112,7 @@ Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submiss
               runs_that_fit(plan, least_runs(plan.checks), plan.checks.runs.size(), *sum_disks));
   }
   if (leaf_file) plan.leaf_identity = leaf_file->identity;
-  return plan;
+  return {.plan = std::move(plan), .has_split_terms = has_split_terms};
 }
 
 }  // namespace harrow

@@ -9,7 +9,8 @@ namespace harrow {
 using PlanOneSample = std::function<Plan(const Network&, const Submission&, const Planning&)>;
 
 // It sorts the leaf file by sample. Samples get neither a real form nor symmetry sectors.
-Plan prepare_samples(Network network, std::optional<LeafFile> leaf_file, Submission submission,
-                     Planning planning, const PlanOneSample& plan_one);
+PreparedJob prepare_samples(Network network, std::optional<LeafFile> leaf_file,
+                            Submission submission, Planning planning,
+                            const PlanOneSample& plan_one);
 
 }  // namespace harrow

@@ -1,6 +1,7 @@
 #include "tensor/expectation.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <complex>
 #include <ranges>
@@ -56,8 +57,10 @@ long double draw(Dither dither, std::uint64_t place) {
 // Of one block.
 class Expectations::Measurement {
  public:
-  Measurement(const Expectations& of, std::span<const Part> block, std::span<const Part> matrices)
+  Measurement(const Expectations& of, std::span<const Part> block, std::span<const Part> matrices,
+              const CopyChunk& copy_chunk)
       : of_(of),
+        copy_chunk_(copy_chunk),
         block_(block),
         whole_(block.size() == 1 ? block.front().magnitude : whole_of(block)),
         matrices_(matrices),
@@ -183,10 +186,28 @@ class Expectations::Measurement {
     overlaps_.clear();
   }
 
+  struct Copy {
+    std::uint64_t first = UINT64_MAX;
+    std::vector<double> numbers;
+  };
+
+  const double* numbers_at(std::uint64_t element, Copy& copy) {
+    const double* const stored =
+        block_[element / of_.part_].as<double>() + doubles_ * (element % of_.part_);
+    if (!copy_chunk_) return stored;
+    const std::uint64_t within = element % of_.chunk_;
+    if (std::exchange(copy.first, element - within) != element - within) {
+      copy.numbers.resize(doubles_ * of_.chunk_);
+      copy_chunk_(copy.first, of_.chunk_, stored - doubles_ * within, copy.numbers);
+    }
+    return copy.numbers.data() + doubles_ * within;
+  }
+
   Wide sum_in_chunk(const Term& term, std::uint64_t left, std::uint64_t right) {
     const std::uint64_t left_part = left / of_.part_, right_part = right / of_.part_;
-    const double* const first = block_[left_part].as<double>() + doubles_ * (left % of_.part_);
-    const double* const second = block_[right_part].as<double>() + doubles_ * (right % of_.part_);
+    const double* const first = numbers_at(left, copies_[0]);
+    const double* const second =
+        numbers_at(right, copies_[left / of_.chunk_ != right / of_.chunk_]);
     const auto sum = left == right ? term.kernel.of_one : term.kernel.of_two;
     Wide total;
     for (std::span rest(term.starts); !rest.empty();) {
@@ -203,6 +224,8 @@ class Expectations::Measurement {
   }
 
   const Expectations& of_;
+  const CopyChunk& copy_chunk_;
+  std::array<Copy, 2> copies_;  // Of the chunk in hand, and of its partner.
   const std::span<const Part> block_;
   const Magnitude whole_;
   std::vector<long double> scales_;  // By part, for the exponent of the whole.
@@ -254,9 +277,9 @@ Expectations::Term Expectations::term_for(Shape shape, const Modes& layout) cons
 }
 
 double Expectations::measure(std::span<const Part> block, std::span<const Part> matrices,
-                             std::span<Number> numbers) const {
+                             std::span<Number> numbers, const CopyChunk& copy_chunk) const {
   HARROW_CHECK(matrices.size() == terms_.size() && numbers.size() == terms_.size());
-  const Measurement measurement(*this, block, matrices);
+  const Measurement measurement(*this, block, matrices, copy_chunk);
   for (std::size_t term = 0; term < numbers.size(); ++term)
     numbers[term] = measurement.number(term);
   take_underflow_flag();  // Squares that small are far within kMostError.

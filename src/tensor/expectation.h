@@ -13,6 +13,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <vector>
 
@@ -39,13 +40,18 @@ class Expectations {
     Magnitude magnitude;
   };
 
+  // Copies the `count` elements of a chunk, from `first` on, as they are to be measured. It must
+  // not enlarge any.
+  using CopyChunk = std::function<void(std::uint64_t first, std::uint64_t count, const double* from,
+                                       std::span<double> to)>;
+
   // For blocks of real or complex doubles, in parts that the first `part_modes` choose.
   Expectations(ElementType type, const Modes& layout, std::size_t part_modes,
                std::vector<Shape> shapes);
 
   // Gives a number for each matrix, and returns the multiply-adds.
   double measure(std::span<const Part> block, std::span<const Part> matrices,
-                 std::span<Number> numbers) const;
+                 std::span<Number> numbers, const CopyChunk& copy_chunk = {}) const;
 
  private:
   class Measurement;

@@ -48,6 +48,8 @@ class Numbers:
     _low_parts: LowParts | None = None  # Arithmetic drops them.
     _atol: Atol | None = None  # Its job's. What is calculated from it has that among its doubts.
     _is_from_alarm = False  # It then raises no second one.
+    # Its job says that nothing could cancel or underflow. So even its small entries have digits.
+    _has_relative_errors = False
 
     def _with(self: _Self, **attributes: Any) -> _Self:
         """The same numbers, with other `stats`, `labels` or `environments`."""
@@ -207,8 +209,7 @@ class Numbers:
 
     def _logarithm(self, log: Callable[[Any], Any]) -> Any:
         form = self._released(with_zeros=False)._own or self._shared
-        # In a job whose error is proved nothing cancels, so even its small entries have digits.
-        if not (self._is_from_alarm or (self.assurance == "bounded" and not self._own)):
+        if not (self._is_from_alarm or (self._has_relative_errors and not self._own)):
             own = self._entries()
             if (poles := rule.reaches_zero(own)).any():
                 raise self._with(_own=rule.with_poles(own, poles))._alarm()

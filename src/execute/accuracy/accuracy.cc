@@ -11,6 +11,7 @@
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
 #include "execute/accuracy/certified.h"
+#include "execute/accuracy/gauge.h"
 #include "execute/accuracy/outputs.h"
 #include "execute/accuracy/perturbation.h"
 #include "execute/accuracy/problems.h"
@@ -79,10 +80,15 @@ class Adder {
   ResultSummary operator()(std::uint32_t run, const Path& file) {
     const SumFiles files = sums_(run);
     const RoundingMode mode(plan_.checks.runs[run], run);
-    if (!given_) return assemble_result(plan_, files, file);
+    const auto assemble = [&](const Path& into) {
+      ResultSummary result = assemble_result(plan_, files, into);
+      undo_gauge(plan_, run, into, result);
+      return result;
+    };
+    if (!given_) return assemble(file);
     const TemporaryFolder scratch(std::filesystem::absolute(file).parent_path());
     const Path real_file = scratch.path() / "real";
-    return given_->turn_back(assemble_result(plan_, files, real_file), real_file, file);
+    return given_->turn_back(assemble(real_file), real_file, file);
   }
 
  private:
@@ -145,14 +151,16 @@ Conclusion judge_outputs(const Plan& plan, const std::vector<Evidence>& evidence
     const AccuracyVerdict verdict = weigh_output(plan, answer, i, evidence[i]);
     if (const auto* next = std::get_if<NextRun>(&verdict))
       return {std::move(answer), NextRun{next->run, describe(evidence[i])}};
-    accuracies.push_back(std::get<Accuracy>(verdict));
+    accuracies.push_back(with_claims(std::get<Accuracy>(verdict), plan.checks, evidence[i]));
   }
   pass_on_failures(plan, answer, accuracies);
   if (!answer.environments.empty()) append_output_table(result_file, accuracies, answer);
   const auto badness = [](const Accuracy& accuracy) {
     return std::pair(accuracy.inexactness != Inexactness::kNone, accuracy.error_estimate);
   };
-  return {std::move(answer), std::ranges::max(accuracies, {}, badness)};
+  Accuracy worst = std::ranges::max(accuracies, {}, badness);
+  for (const Accuracy& own : accuracies) worst.share_claims_with(own);
+  return {std::move(answer), std::move(worst)};
 }
 
 void undo_leaf_factors(const Plan& plan, std::uint32_t run, const Path& file,

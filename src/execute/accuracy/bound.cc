@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "network/leaf_file.h"
 #include "plan/multiply_geometry.h"
@@ -48,6 +49,17 @@ bool all_non_negative(const LeafFile& leaf_file) {
   return true;
 }
 
+bool all_counts(const LeafFile& leaf_file) {
+  const auto holds = [](Complex entry) {
+    return entry.real() >= 0 && entry.imag() == 0 && entry.real() == std::trunc(entry.real());
+  };
+  LeafReader leaves(leaf_file);
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    if (!all_entries_of(leaves, tensor, holds)) return false;
+  }
+  return true;
+}
+
 double rounding_bound(const Plan& plan) {
   // Environments' sums are far too long. Each reading of a sweep meets only some of these
   // roundings.
@@ -63,6 +75,25 @@ double bound_after(double roundings) {
   // The second n u below the line makes it relative to the computed value, not the exact one.
   const double total = roundings * kUnitRoundoff;
   return 2 * total < 1 ? total / (1 - 2 * total) : INFINITY;
+}
+
+bool may_hide_last_unit(const Accuracy& accuracy) {
+  return accuracy.log2_error > -2;
+}
+
+Accuracy with_claims(Accuracy accuracy, const Checks& checks, const Evidence& evidence) {
+  accuracy.may_cancel = accuracy.assurance != Assurance::kBounded || checks.rounding_bound == 0;
+  accuracy.may_underflow = evidence.running.underflow > 0 || evidence.enclosure.has_value();
+  const bool fits_a_double =
+      evidence.largest == 0 ||
+      std::ilogb(evidence.largest) + evidence.running.exp2 < std::numeric_limits<double>::digits;
+  accuracy.is_exact = checks.has_whole_terms && fits_a_double && !accuracy.may_cancel &&
+                      !accuracy.may_underflow && accuracy.inexactness == Inexactness::kNone;
+  if (accuracy.is_exact && may_hide_last_unit(accuracy)) {
+    accuracy.error_estimate = 0;
+    accuracy.log2_error = -std::numeric_limits<double>::infinity();
+  }
+  return accuracy;
 }
 
 }  // namespace harrow

@@ -6,26 +6,38 @@
 // each of the bond's values by a factor of its own, and the factors of all ends multiply to 1. No
 // term of the network changes, but the columns' last places are now of unrelated sizes.
 //
-// The gauge depends on indices and not on modes, so it survives a change of layout. An index that
-// is an axis of any output has none, so nothing must be undone.
+// The gauge depends on indices and not on modes, so it survives a change of layout.
+//
+//   The result's open indices have none, and nor have those by which a row joins the next row.
+//   An environment has the inverse of its leaf's factors, which undo_gauge() takes out again.
+//   In a sweep, each reading cancels the factors that the trunk has left on its cut. A quadratic
+//     reading has no leaves that could, and takes them out as it reads the cut: see CutFactors.
+//   With the mirror, a bra has the factors of its ket, and so remains its conjugate.
 #pragma once
 
 #include <array>
 #include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
 #include "execute/accuracy/tunables.h"
+#include "execute/sum_file.h"
 #include "plan/plan.h"
 
 namespace harrow {
 
-// A plan that is never loud has none: either nothing in it can cancel, or nodes of format 8 may
-// share its runs. The mirror needs every bra to remain its ket's conjugate. Sweeps and eigenvalues
-// close their bonds with other leaves than the network says.
+// A plan that is never loud has none: either nothing in it can cancel, or it is of format 8 or
+// before. Wide sums need none, since their noise is on no grid (tensor/wide/kernel.h).
 bool has_gauge(const Plan& plan, std::uint32_t run);
+
+// Makes a run's environments, as assemble_result() has written them, those of the plan's leaves.
+void undo_gauge(const Plan& plan, std::uint32_t run, const Path& result_file,
+                ResultSummary& result);
 
 // Walks through the elements of one block of a leaf, row-major. By default it has no gauge.
 //
@@ -50,12 +62,13 @@ class GaugeWalk {
 
  private:
   friend class Gauge;
+  friend class CutFactors;
 
   static constexpr int kGaugeLevels = 1 << kGaugeLevelsLog2;
   static const std::array<long double, kGaugeLevels> kPowers;
 
   // Each end draws for each value, by the top bits of a random multiple of it. Its level is its own
-  // draw less that of the next end.
+  // draw less that of another end. A multiplier of 0 stands for no draw.
   struct Bond {
     IndexId index = 0;
     std::uint64_t own = 0, next = 0;
@@ -80,6 +93,24 @@ class GaugeWalk {
   int level_ = 0;
 };
 
+// Takes the gauge out of one block of a sweep's cut, a chunk at a time. For one thread.
+class CutFactors {
+ public:
+  explicit CutFactors(GaugeWalk walk) : walk_(std::move(walk)) {}
+
+  // Copies the `count` elements from `first` on, which is a multiple of that. The fastest axes must
+  // have just so many together.
+  void copy(std::uint64_t first, std::uint64_t count, const double* from, std::span<double> to);
+
+ private:
+  void go_to(std::uint64_t element);
+  bool are_chunks_alike(std::uint64_t count) const;
+
+  GaugeWalk walk_;
+  std::vector<double> ratios_;  // Of each number's factor to the first one of its chunk.
+  bool has_ratios_ = false;     // Those of every chunk.
+};
+
 class Gauge {
  public:
   // The plan must outlive it.
@@ -87,13 +118,34 @@ class Gauge {
 
   GaugeWalk walk(const Load& load, std::uint32_t run, std::uint64_t slice,
                  std::uint64_t block) const;
+  // Through an array that has the leaf's indices on these axes.
+  GaugeWalk walk(std::uint32_t leaf, const Indices& axes, std::uint32_t run) const;
+
+  // Through one block of the cut, with the inverses of its factors.
+  GaugeWalk walk(const Observe& observe, std::uint32_t run, std::uint64_t block) const;
 
  private:
-  // The next leaf on that index, in a circle. It is the same one unless that is a bond of the leaf.
-  std::uint32_t next_end(IndexId index, std::uint32_t leaf) const;
+  // A bond, and the name under which a leaf on it draws. But for the mirror, that is its number.
+  using End = std::pair<IndexId, std::uint32_t>;
+  // Whose draws an end adds to its level, and takes from it.
+  struct Draws {
+    std::optional<std::uint32_t> own, other;
+  };
+
+  std::uint32_t name_of(IndexId index, std::uint32_t leaf) const;
+  Draws in_circle(End end) const;
+  Draws in_sweep(End end) const;
+  std::optional<std::uint32_t> left_by_trunk(End before) const;
+  // Adds it to the walk, unless it is there already. Returns its place.
+  std::size_t add_bond(GaugeWalk& walk, IndexId index, std::uint32_t leaf, std::uint32_t run) const;
+  // Of a value that has the factors of this leaf.
+  GaugeWalk walk(ValueId id, std::uint32_t leaf, std::uint32_t run, std::uint64_t slice,
+                 std::uint64_t block) const;
 
   const Plan& plan_;
-  std::vector<std::pair<IndexId, std::uint32_t>> ends_;  // Each bond with each leaf on it, sorted.
+  // All three are sorted. In a sweep, the first has only the trunk.
+  std::deque<End> ends_, ends_in_readings_;
+  std::deque<std::pair<ValueId, std::uint32_t>> matrices_;  // With its quadratic reading's leaf.
 };
 
 }  // namespace harrow

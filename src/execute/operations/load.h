@@ -19,6 +19,13 @@ class Loader {
 
   void load(const Load& load, std::uint64_t slice, std::uint32_t run, std::uint64_t sample);
 
+  // Null unless the run has one.
+  const Gauge* gauge(std::uint32_t run) {
+    if (!has_gauge(context_.plan, run)) return nullptr;
+    if (!gauge_) gauge_.emplace(context_.plan);
+    return &*gauge_;
+  }
+
   void forget_leaves() {
     cache_.clear();
     reader_.forget();

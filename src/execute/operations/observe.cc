@@ -1,6 +1,7 @@
 #include "execute/operations/observe.h"
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "base/hang_detection/tick.h"
@@ -69,7 +70,7 @@ std::vector<Part> matrices_for(Context& context, const Observe& observe, std::ui
 }  // namespace
 
 // Each thread takes a block, as far as the workspace has room. Their numbers are added in order.
-void execute_observe(Context& context, const Observe& observe) {
+void execute_observe(Context& context, const Observe& observe, const Gauge* gauge) {
   Values& values = context.values;
   const Value& input = context.program.values[observe.input];
   std::vector<ValueId> results;
@@ -95,7 +96,13 @@ void execute_observe(Context& context, const Observe& observe) {
       const DitherScope of_block(first + i);
       std::byte* staging = values.workspace().data() + i * room;
       const std::vector<Part> block = parts_of_block(context, observe.input, first + i, staging);
-      work[i] = expectations.measure(block, matrices_for(context, observe, first + i), numbers[i]);
+      Expectations::CopyChunk without_gauge;
+      if (gauge) {
+        CutFactors factors(gauge->walk(observe, context.run, first + i));
+        without_gauge = std::bind_front(&CutFactors::copy, std::move(factors));
+      }
+      work[i] = expectations.measure(block, matrices_for(context, observe, first + i), numbers[i],
+                                     without_gauge);
     });
     for (std::size_t i = 0; i < work.size(); ++i) {
       const DitherScope of_block(first + i);

@@ -2,10 +2,12 @@
 // on their number.
 #pragma once
 
+#include "execute/accuracy/gauge.h"
 #include "execute/context.h"
 
 namespace harrow {
 
-void execute_observe(Context& context, const Observe& observe);
+// `gauge` is null unless the run has one.
+void execute_observe(Context& context, const Observe& observe, const Gauge* gauge);
 
 }  // namespace harrow

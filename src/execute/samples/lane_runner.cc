@@ -19,6 +19,7 @@ namespace {
 Checks lane_checks(const Checks& of_job, double bound) {
   Checks checks = assure(of_job.goal, bound);
   checks.seed = of_job.seed;
+  checks.has_whole_terms = of_job.has_whole_terms;
   checks.loud_run = std::isfinite(bound) ? LoudRun::kNever : of_job.loud_run;
   add_measuring_runs(checks);
   add_loud_run(checks);
@@ -280,6 +281,7 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
   for (Evidence& evidence : trial.evidence) evidence.runs.push_back(run);
   const Checks& checks = checks_of(trial);
   RecordHead head{.assurance = static_cast<std::uint8_t>(checks.assurance),
+                  .claims = UINT8_MAX,
                   .runs = static_cast<std::uint32_t>(trial.evidence.front().runs.size())};
   std::byte* place = &trial.record[sizeof head];
   for (std::size_t number = 0; number < trial.evidence.size(); ++number) {
@@ -289,7 +291,8 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
       trial.wanted = next->run;
       return;
     }
-    const Accuracy& accuracy = std::get<Accuracy>(verdict);
+    const Accuracy accuracy = with_claims(std::get<Accuracy>(verdict), checks, evidence);
+    head.claims &= claims_of(accuracy);
     head.inexactness = std::max(head.inexactness, static_cast<std::uint8_t>(accuracy.inexactness));
     const OutputHead own{evidence.largest == 0 ? 0 : evidence.running.exp2, accuracy.error_estimate,
                          accuracy.log2_error};

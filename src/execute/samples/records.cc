@@ -13,6 +13,8 @@ namespace {
 // A record may exceed the memory, so it is handled in pieces of this size.
 constexpr Bytes kPieceBytes = 64 * KiB;
 
+constexpr std::uint8_t kIsExact = 1, kNothingCancels = 2, kNothingUnderflows = 4;
+
 Checksum fingerprint_of(std::uint64_t sample, Bytes offset, std::span<const std::byte> piece) {
   return checksum(piece, sample << 32 | offset / kPieceBytes);
 }
@@ -71,6 +73,9 @@ class Tally {
 
   Accuracy finish() && {
     worst_.samples = std::move(verdicts_);
+    worst_.is_exact = (claims_ & kIsExact) != 0;
+    worst_.may_cancel = (claims_ & kNothingCancels) == 0;
+    worst_.may_underflow = (claims_ & kNothingUnderflows) == 0;
     return std::move(worst_);
   }
 
@@ -79,6 +84,7 @@ class Tally {
     RecordHead head;
     std::memcpy(&head, piece.data(), sizeof head);
     worst_.assurance = std::min(worst_.assurance, Assurance{head.assurance});
+    claims_ &= head.claims;
     const Inexactness cause{head.inexactness};
     if (cause == Inexactness::kNone || verdicts_.inexact++ > 0) return;
     worst_.inexactness = cause;
@@ -88,9 +94,15 @@ class Tally {
   std::vector<Bytes> heads_;  // Of the outputs, within a record.
   Accuracy worst_;
   SampleVerdicts verdicts_;
+  std::uint8_t claims_ = UINT8_MAX;
 };
 
 }  // namespace
+
+std::uint8_t claims_of(const Accuracy& accuracy) {
+  return (accuracy.is_exact ? kIsExact : 0) | (accuracy.may_cancel ? 0 : kNothingCancels) |
+         (accuracy.may_underflow ? 0 : kNothingUnderflows);
+}
 
 Bytes record_bytes(const Plan& plan) {
   Bytes bytes = sizeof(RecordHead);
@@ -146,6 +158,7 @@ Checksum RecordFile::write(std::uint64_t sample, const ResultSummary& summary,
   const RecordHead head{.assurance = static_cast<std::uint8_t>(accuracy.assurance),
                         .inexactness = static_cast<std::uint8_t>(accuracy.inexactness),
                         .precision = static_cast<std::uint8_t>(accuracy.precision),
+                        .claims = claims_of(accuracy),
                         .runs = runs};
   append(&head, sizeof head);
   const File result = File::open(result_file);

@@ -12,9 +12,12 @@ struct RecordHead {
   std::uint8_t assurance = 0;
   std::uint8_t inexactness = 0;  // Of its worst output.
   std::uint8_t precision = 0;
-  std::uint8_t unused = 0;
+  std::uint8_t claims = 0;  // See claims_of(). Those that hold for all its outputs.
   std::uint32_t runs = 0;
 };
+
+// What `accuracy` says is proved, as bits. Records of formats 7 to 9 have none.
+std::uint8_t claims_of(const Accuracy& accuracy);
 
 // Each output's elements follow one of these.
 struct OutputHead {

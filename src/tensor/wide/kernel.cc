@@ -159,13 +159,21 @@ HWY_INLINE void sum_columns(const Sums& sums, const Stretch& stretch, std::size_
     const Vector part = high[c] - offset[c], total = part + low[c];
     Wide sum{total * all(sums.scale), (low[c] - (total - part)) * all(sums.scale)};
     Row& row = stretch.output[sums.columns[first + c]];
+    Vector size = offset[c] * all(sums.scale);
     if (stretch.adds) {
       const Vector before = load(row.high + stretch.lane);
+      size = size + hn::Abs(before);
       const Wide both = exact_sum(before, sum.high);
       if (kNoisy)
         sum.low =
             fused(hn::Abs(before) + hn::Abs(sum.high), all(sums.noise) * draws.next(), sum.low);
       sum = exact_sum(both.high, (sum.low + both.low) + load(row.low + stretch.lane));
+    }
+    if (kNoisy) {
+      const Vector rest = fused(size, all(sums.noise * kShareOfLastNoise) * draws.next(), sum.low);
+      // Where that is the larger part, this rounds it by only 2^-53 of itself.
+      const Vector moved = sum.high + rest;
+      sum = {moved, rest - (moved - sum.high)};
     }
     store(sum, row, stretch.lane);
   }

@@ -8,6 +8,9 @@
 // quarter of that offset, so what each addition took from a term is an exact difference, and the
 // rest goes into the low part. That is 7 operations a term, where the textbook has 12. Since the
 // offset comes from each sum's own terms, a diagonal gauge costs no digit.
+//
+// A check adds noise to each term. But if the terms cancel, that leaves a whole number of the low
+// part's last places, which is 0 once in a hundred times. So it adds a little more to the total.
 #pragma once
 
 #include <span>

@@ -23,9 +23,13 @@ void add(std::span<std::byte> sums, Scale<> sum_scale, const std::byte* terms, S
     hang_detection::tick();
     const Number sum = scaled(totals[i], sum_scale);
     Number term = scaled(reinterpret_cast<const Number*>(terms)[i], term_scale);
-    if (noise > 0 && sum.high != 0 && term.high != 0)
-      term.low += (std::abs(sum.high) + std::abs(term.high)) * noise * draw(dither.at(i));
-    totals[i] = sum + term;
+    if (noise == 0 || sum.high == 0 || term.high == 0) {
+      totals[i] = sum + term;
+      continue;
+    }
+    const double most = (std::abs(sum.high) + std::abs(term.high)) * noise;
+    term.low += most * draw(dither.at(i));
+    totals[i] = (sum + term) + Number{most * kShareOfLastNoise * draw(dither.at(i).at(0))};
   }
 }
 

@@ -16,6 +16,8 @@ inline constexpr std::size_t kStretchTerms = 64;
 // A check adds up to this share of a sum's offset to each of its terms. That is several last places
 // of the low part, so that the part rounds at random and drops no small term.
 inline constexpr double kNoise = 0x1p-102;
+// It adds this share of that again to the total: enough to span a last place of the low part.
+inline constexpr double kShareOfLastNoise = 0.25;
 
 // A matrix is packed with its largest entry at this power of two, above any at which it is stored.
 // So packing it loses nothing, and no term underflows that its sum could keep.
