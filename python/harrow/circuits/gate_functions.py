@@ -16,9 +16,10 @@ import numpy as np
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
-from .gates import ROUNDING, Gate
+from .gates import DOUBT_OF_ROUNDING, LAST_BIT, ROUNDING, Gate
 
 _MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none, so their products are slow.
+_MOST_ROWS_IN_LONG_DOUBLES = 16  # Each copy of such a gate takes memory of its own.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
 _VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
@@ -43,10 +44,13 @@ class Computed:
 
     def as_gate(self, qubits: list[int]) -> Gate:
         """With no doubt about an entry that is right to its last bit."""
-        matrix = self.matrix.astype(complex)
-        doubt = SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
-        doubt[doubt <= 2 * ROUNDING * np.abs(matrix)] = 0
-        return Gate(matrix, qubits, doubt=doubt if doubt.any() else None)
+        is_small = len(self.matrix) <= _MOST_ROWS_IN_LONG_DOUBLES
+        matrix = self.matrix if is_small else self.matrix.astype(complex)
+        errors = SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
+        sizes = _sizes(matrix)
+        doubt = np.where(errors > LAST_BIT * sizes, errors, 0)
+        slight = errors - doubt + (0 if is_small else DOUBT_OF_ROUNDING * sizes)
+        return Gate(matrix, qubits, doubt=doubt if doubt.any() else None, slight_doubt=slight)
 
 
 def squared(matrix: Any) -> Any:

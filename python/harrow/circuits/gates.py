@@ -1,6 +1,5 @@
 """What every form of circuit is read into: a list of matrices with their qubits."""
 
-import cmath
 import math
 from collections.abc import Callable, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -11,8 +10,16 @@ from ..errors import Refused
 from ..network import as_doubles
 from .exact_zeros import Tensor
 from .measurements import Measurements
+from .rounding import nearest
 
 ROUNDING = 2.0**-53  # The relative error of a double.
+LAST_BIT = 2 * ROUNDING  # A check moves each entry by so much of itself.
+ROOT_OF_HALF = np.sqrt(np.longdouble(0.5))
+QUARTER_TURN = np.arccos(np.longdouble(0))
+# As a doubt of this size, a check sees a little more than the usual error of a rounded number.
+DOUBT_OF_ROUNDING = ROUNDING / 4
+
+Angle = float | np.longdouble
 
 
 @dataclass(frozen=True)
@@ -21,8 +28,11 @@ class Gate:
 
     With no qubit it is a phase. If the matrix has fewer columns than rows, its first qubits must be
     0 before it. It has one leading axis for each of `selectors`, whose values choose the matrix.
-    It acts only if all `controls` are 1. If Harrow has computed the matrix, and an entry may be off
-    by more than its last bit, `doubt` says by how much.
+    It acts only if all `controls` are 1.
+
+    A matrix that Harrow has computed is in long doubles, where it can be: see rounding.py. If an
+    entry may be off by more than the last bit of a double, `doubt` says by how much. Any lesser
+    error is a `slight_doubt`, which matters only if the gate has many copies.
     """
 
     matrix: np.ndarray
@@ -30,6 +40,7 @@ class Gate:
     controls: Sequence[int] = ()
     selectors: Sequence[int] = ()
     doubt: np.ndarray | None = None
+    slight_doubt: np.ndarray | None = None
 
     @property
     def all_qubits(self) -> list[int]:
@@ -61,7 +72,8 @@ class Circuit:
             raise Refused(f"'{name}' needs distinct qubits below {self.qubits}, not {used}")
         if self.measurements.qubits.intersection(used):
             raise Refused(f"'{name}' follows a measurement, so the circuit has no amplitudes")
-        if not np.isfinite(as_doubles(gate.matrix, f"the matrix of '{name}'")).all():
+        matrix = gate.matrix if self.has_given_matrices else nearest(gate.matrix)
+        if not np.isfinite(as_doubles(matrix, f"the matrix of '{name}'")).all():
             raise Refused(f"the matrix of '{name}' is not finite")
         self.gates.append(gate)
         self._changed.update(gate.qubits)
@@ -97,9 +109,9 @@ IDENTITY = np.eye(2)
 X = np.array([[0.0, 1], [1, 0]])
 Y = np.array([[0, -1j], [1j, 0]])
 Z = np.diag([1.0, -1])
-H = np.array([[1, 1], [1, -1]]) * math.sqrt(0.5)
+H = np.array([[1, 1], [1, -1]]) * ROOT_OF_HALF
 S = np.diag([1, 1j])
-T = np.diag([1, (1 + 1j) * math.sqrt(0.5)])
+T = np.diag([1, (1 + 1j) * ROOT_OF_HALF])
 SQRT_X = np.array([[1 + 1j, 1 - 1j], [1 - 1j, 1 + 1j]]) / 2
 SWAP = np.eye(4)[[0, 2, 1, 3]]
 ISWAP = SWAP * [1, 1j, 1j, 1]
@@ -120,20 +132,60 @@ _QUIMBS_GATES = {
 }
 
 
-def global_phase(angle: float) -> np.ndarray:
-    return np.array([[cmath.exp(1j * angle)]])
+def turn_by(angle: Angle) -> np.clongdouble:
+    """exp(i angle). `Circuit` refuses what an infinite angle gives."""
+    return np.exp(np.clongdouble(1j) * angle) if math.isfinite(angle) else np.clongdouble(math.nan)
 
 
-def phase(angle: float) -> np.ndarray:
-    return np.diag([1, cmath.exp(1j * angle)])
+def global_phase(angle: Angle) -> np.ndarray:
+    return np.array([[turn_by(angle)]])
 
 
-def rotation(axis: np.ndarray, angle: float) -> np.ndarray:
+def phase(angle: Angle) -> np.ndarray:
+    return np.array([[1, 0], [0, turn_by(angle)]])
+
+
+def rotation(axis: np.ndarray, angle: Angle) -> np.ndarray:
     """exp(-i angle axis / 2), for an `axis` whose square is the identity."""
-    return math.cos(angle / 2) * np.eye(len(axis)) - 1j * math.sin(angle / 2) * axis
+    half = turn_by(angle / 2)
+    return half.real * np.eye(len(axis)) - 1j * half.imag * axis
 
 
-def general(theta: float, phi: float, lam: float) -> np.ndarray:
+def rotation_in_plane(angle: Angle, direction: float) -> np.ndarray:
+    """About the axis that is at the angle `direction` from X, towards Y."""
+    axis = turn_by(direction)
+    return rotation(axis.real * X + axis.imag * Y, angle)
+
+
+def exchange(angle: Angle, direction: float = 0) -> np.ndarray:
+    """`rotation_in_plane` between the states 01 and 10."""
+    matrix = np.eye(4, dtype=np.clongdouble)
+    matrix[1:3, 1:3] = rotation_in_plane(angle, direction)
+    return matrix
+
+
+def computed(
+    matrix: np.ndarray, qubits: Sequence[int], controls: Sequence[int] = (), *, has_angles: bool
+) -> Gate:
+    """From a formula of Harrow's, or from another library's, which gives only doubles.
+
+    In a gate without angles, the root of 1/2 gets its digits back. Any other rounded number
+    leaves a slight doubt.
+    """
+    if matrix.dtype not in (float, complex):
+        return Gate(matrix, qubits, controls)
+    parts = np.array(matrix, order="C").view(float)
+    are_rounded = parts != parts.astype(np.float32)
+    if not are_rounded.any():
+        return Gate(matrix, qubits, controls)
+    if (np.abs(np.abs(parts[are_rounded]) - math.sqrt(0.5)) <= ROUNDING).all() and not has_angles:
+        long = np.where(are_rounded, np.sign(parts) * ROOT_OF_HALF, parts)
+        return Gate(long.view(np.result_type(long, matrix)), qubits, controls)
+    sizes = np.abs((parts * are_rounded).view(matrix.dtype))
+    return Gate(matrix, qubits, controls, slight_doubt=DOUBT_OF_ROUNDING * sizes)
+
+
+def general(theta: Angle, phi: float, lam: float) -> np.ndarray:
     """The gate U or u3, whose first entry is real."""
     return phase(phi) @ rotation(Y, theta) @ phase(lam)
 
@@ -158,6 +210,7 @@ def inverse(parts: list[Gate]) -> list[Gate]:
             part,
             matrix=part.matrix.conj().swapaxes(-1, -2),
             doubt=None if part.doubt is None else part.doubt.swapaxes(-1, -2),
+            slight_doubt=None if part.slight_doubt is None else part.slight_doubt.swapaxes(-1, -2),
         )
         for part in reversed(parts)
     ]

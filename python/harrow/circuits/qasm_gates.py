@@ -4,9 +4,7 @@ The standards differ among themselves on the global phases of the standard gates
 qiskit's.
 """
 
-import cmath
 import functools
-import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
@@ -27,7 +25,11 @@ class Definition:
 
 def _standard(angles: int, matrix: Callable[..., np.ndarray]) -> Definition:
     qubits = len(matrix(*[0.0] * angles)).bit_length() - 1
-    return Definition(angles, qubits, lambda values, on: iter([Gate(matrix(*values), on)]))
+    return Definition(
+        angles,
+        qubits,
+        lambda values, on: iter([gates.computed(matrix(*values), on, has_angles=angles > 0)]),
+    )
 
 
 def _relative_toffoli(controls: int, almost: np.ndarray, when_set: np.ndarray) -> np.ndarray:
@@ -66,7 +68,7 @@ _FIXED = {
 }
 _WITH_ANGLES: dict[str, tuple[int, Callable[..., np.ndarray]]] = {
     "U u u3": (3, general),
-    "u2": (2, functools.partial(general, math.pi / 2)),
+    "u2": (2, functools.partial(general, gates.QUARTER_TURN)),
     "u1 p phase": (1, phase),
     "gphase": (1, gates.global_phase),
     "u0": (1, lambda duration: gates.IDENTITY),
@@ -80,7 +82,7 @@ _WITH_ANGLES: dict[str, tuple[int, Callable[..., np.ndarray]]] = {
     "crz": (1, lambda angle: controlled(rotation(gates.Z, angle))),
     "cu1 cp cphase": (1, lambda angle: controlled(phase(angle))),
     "cu3": (3, lambda *angles: controlled(general(*angles))),
-    "cu": (4, lambda *angles: controlled(cmath.exp(1j * angles[3]) * general(*angles[:3]))),
+    "cu": (4, lambda *angles: controlled(gates.turn_by(angles[3]) * general(*angles[:3]))),
 }
 STANDARD_GATES = {
     **{name: _standard(0, one.copy) for names, one in _FIXED.items() for name in names.split()},
@@ -91,13 +93,7 @@ for _name in ("U", "u", "u2", "u3"):
 
 
 def _phase_of_pair(entry: int, angle: float) -> np.ndarray:
-    return np.diag(np.exp(1j * angle * np.eye(4)[entry]))
-
-
-def _exchange(angle: float) -> np.ndarray:
-    matrix = np.eye(4, dtype=complex)
-    matrix[1:3, 1:3] = rotation(gates.X, -angle)
-    return matrix
+    return np.diag(np.where(np.arange(4) == entry, gates.turn_by(angle), 1))
 
 
 # Amazon Braket's texts use these without defining them. IonQ's gpi, gpi2 and ms are left out, since
@@ -117,11 +113,12 @@ _BRAKETS_GATES = {
     **{name: STANDARD_GATES[standard] for name, standard in _BRAKETS_NAMES.items()},
     **{f"cphaseshift{n:02b}": _standard(1, functools.partial(_phase_of_pair, n)) for n in range(3)},
     "yy": _standard(1, functools.partial(rotation, np.kron(gates.Y, gates.Y))),
-    "xy": _standard(1, _exchange),
-    "pswap": _standard(1, lambda angle: gates.SWAP * np.exp([0, 1j * angle, 1j * angle, 0])),
+    "xy": _standard(1, lambda angle: gates.exchange(-angle)),
+    "pswap": _standard(1, lambda angle: gates.SWAP * [1, *[gates.turn_by(angle)] * 2, 1]),
     "prx": _standard(2, lambda theta, phi: phase(phi) @ rotation(gates.X, theta) @ phase(-phi)),
     "ecr": _standard(
-        0, lambda: (np.kron(gates.X, gates.IDENTITY) - np.kron(gates.Y, gates.X)) * math.sqrt(0.5)
+        0,
+        lambda: (np.kron(gates.X, gates.IDENTITY) - np.kron(gates.Y, gates.X)) * gates.ROOT_OF_HALF,
     ),
 }
 

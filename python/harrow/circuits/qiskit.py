@@ -24,6 +24,8 @@ from ..errors import Refused
 from . import gates
 from .gate_functions import SAFETY, Computed, evolution, fractional_power, squared
 from .gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
+from .qiskit_formulas import by_formula
+from .rounding import nearest
 
 _MOST_QUBITS_OF_A_SMALL_MATRIX = 3  # A larger gate is taken apart, if that can be done exactly.
 _MOST_QUBITS_OF_A_COMPUTED_MATRIX = 12  # That is 256 MiB, and some minutes.
@@ -200,11 +202,16 @@ def _identity_in_doubt(error: float, qubits: list[int]) -> list[Gate]:
 
 def _own_matrix(gate: Any, qubits: list[int]) -> list[Gate] | None:
     try:
-        return [Gate(np.asarray(gate.to_matrix()), qubits[::-1])]
+        matrix = np.asarray(gate.to_matrix())
     except (AttributeError, QiskitError):
         return None
     except TypeError:
         raise _Unbound(gate.name) from None
+    if _has_formula(gate) and (own := by_formula(gate, qubits)):
+        return own
+    if _has_formula(gate) or isinstance(gate, _EXACTLY_DEFINED):
+        return [gates.computed(matrix, qubits[::-1], has_angles=bool(gate.params))]
+    return [Gate(matrix, qubits[::-1])]
 
 
 def _is_reversed(gate: Any) -> bool:
@@ -374,7 +381,7 @@ def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Computed:
 
 def _applied(before: Any, part: Gate, qubits: list[int]) -> Any:
     """To an Operator or a Statevector."""
-    blocks = part.matrix.reshape(-1, *part.matrix.shape[-2:])
+    blocks = nearest(part.matrix).reshape(-1, *part.matrix.shape[-2:])
     matrix = controlled(scipy.linalg.block_diag(*blocks), len(part.controls))
     places = [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
     if not places:
@@ -491,7 +498,7 @@ def _turn(axis: np.ndarray, angle: Fraction) -> np.ndarray:
     most = float(angle)
     parts = np.array([most, float(angle - Fraction(most))], np.longdouble)
     both = np.exp(-1j * parts).prod()
-    return float(both.real) * np.eye(len(axis)) + 1j * float(both.imag) * axis
+    return both.real * np.eye(len(axis)) + 1j * both.imag * axis
 
 
 def _pauli_rotation(letters: str, qubits: list[int], angle: Fraction) -> list[Gate]:

@@ -4,7 +4,6 @@ The gates are qsim's own (lib/gates_qsim.h there), global phase included. quimb'
 has more gates, and may put angles first. That is read too, where a line has only one meaning.
 """
 
-import cmath
 import enum
 import functools
 import itertools
@@ -16,19 +15,15 @@ import numpy as np
 
 from ..errors import Refused
 from . import gates
-from .gates import Circuit, Gate, controlled, rotation
+from .gates import Circuit, controlled, rotation
 
 _NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
 
 
 def _fsim(theta: float, phi: float) -> np.ndarray:
-    matrix = np.diag([1, 0, 0, cmath.exp(-1j * phi)])
-    matrix[1:3, 1:3] = rotation(gates.X, 2 * theta)
+    matrix = gates.exchange(2 * theta)
+    matrix[3, 3] = gates.turn_by(-phi)
     return matrix
-
-
-def _rotation_in_plane(theta: float, phi: float) -> np.ndarray:
-    return rotation(math.cos(theta) * gates.X + math.sin(theta) * gates.Y, phi)
 
 
 _FIXED = {
@@ -42,7 +37,7 @@ _FIXED = {
     # Square roots, which are e^(i pi/4) times the rotations by pi/2.
     "x_1_2": gates.SQRT_X,
     "y_1_2": np.array([[1, -1], [1, 1]]) * (0.5 + 0.5j),
-    "hz_1_2": np.array([[0.5 + 0.5j, -1j * math.sqrt(0.5)], [math.sqrt(0.5), 0.5 + 0.5j]]),
+    "hz_1_2": np.array([[0.5 + 0.5j, -1j * gates.ROOT_OF_HALF], [gates.ROOT_OF_HALF, 0.5 + 0.5j]]),
     "id2": np.eye(4),
     "cz": controlled(gates.Z),
     "cnot": controlled(gates.X),
@@ -55,7 +50,7 @@ _WITH_ANGLES: dict[str, tuple[int, int, Callable[..., np.ndarray]]] = {
     "rx": (1, 1, functools.partial(rotation, gates.X)),
     "ry": (1, 1, functools.partial(rotation, gates.Y)),
     "rz": (1, 1, functools.partial(rotation, gates.Z)),
-    "rxy": (1, 2, _rotation_in_plane),
+    "rxy": (1, 2, lambda theta, phi: gates.rotation_in_plane(phi, theta)),
     "fs": (2, 2, _fsim),
     "cp": (2, 1, lambda phi: controlled(gates.phase(-phi))),
 }
@@ -113,7 +108,8 @@ def _read_line(
         matrix, qubits = _read_gate(name, arguments, signs)
         if time is None or written not in _QSIMS_OWN_NAMES:
             signs.add(_Sign.NOT_QSIMS)
-        circuit.apply(written, Gate(matrix, qubits, controls))
+        has_angles = len(arguments) > len(qubits)
+        circuit.apply(written, gates.computed(matrix, qubits, controls, has_angles=has_angles))
     if time is not None:
         for qubit in (*controls, *qubits):
             if time < times.get(qubit, 0):

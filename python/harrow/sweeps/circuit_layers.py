@@ -6,10 +6,11 @@ import numpy as np
 
 from ..circuits.formats import as_circuit
 from ..circuits.gates import Circuit
-from ..circuits.state import exact_operator, exact_state
+from ..circuits.rounding import Rounding
+from ..circuits.state import count_copies, exact_operator, exact_state
 from ..errors import Refused
 from ..network import as_network, is_from_quimb
-from .unrolling import Layer, tensors_of
+from .unrolling import Layer, repeated, tensors_of
 
 
 def start_layer(start: Any) -> Layer:
@@ -31,14 +32,14 @@ def circuit_layer(circuit: Circuit) -> Layer:
 
 
 def step_layers(step: Any, steps: int, qubits: int) -> list[Layer]:
-    def layer_of(given: Any) -> Layer:
-        circuit = as_circuit(given)
+    given, repeats = (step, 1) if isinstance(step, list | tuple) else ([step], steps)
+    if len(given) * repeats != steps:
+        raise Refused(f"`steps` is {steps}, but the list has {len(step)} circuits")
+    circuits = [as_circuit(one) for one in given]
+    copies = count_copies((gate for circuit in circuits for gate in circuit.gates), repeats)
+    rounding, layers = Rounding(), []
+    for circuit in circuits:
         if circuit.qubits != qubits:
             raise Refused(f"the start has {qubits} qubits, but a step has {circuit.qubits}")
-        return Layer(*exact_operator(circuit))
-
-    if not isinstance(step, list | tuple):
-        return [layer_of(step)] * steps
-    if len(step) != steps:
-        raise Refused(f"`steps` is {steps}, but the list has {len(step)} circuits")
-    return [layer_of(one) for one in step]
+        layers += repeated(Layer(*exact_operator(circuit, copies)), repeats, rounding)
+    return layers

@@ -6,17 +6,18 @@ from typing import Any
 
 import numpy as np
 
-from ..circuits.exact_zeros import simplified
+from ..circuits.exact_zeros import Tensor, simplified
+from ..circuits.rounding import Rounding, nearest
 from ..client.client import Client
 from ..embedded import contract
 from ..errors import Refused
-from ..network import Labels, Network, as_network, is_from_quimb
+from ..network import Labels, Network, as_network, is_from_quimb, with_precise_factors
 from ..options import check_job_keywords
 from ..parts import as_parts
 from ..problems import sorted_problems
 from ..result import Result
 from ..symmetry.arrays import is_symmray
-from .unrolling import Layer, Sweep, as_count, read_sweep, tensors_of, unrolled
+from .unrolling import Layer, Sweep, as_count, read_sweep, repeated, tensors_of, unrolled
 
 
 class Transfer:
@@ -34,7 +35,7 @@ class Transfer:
         self._sizes = [sizes[label] for label in before]
         if self._sizes != [sizes[label] for label in after] or 0 in sizes.values():
             raise Refused("`before[k]` and `after[k]` must have one size, and no size can be 0")
-        self._row = Layer(simplified(tensors_of(network), bonds), before, after)
+        self._row = Layer(simplified(_with_long_factor(network), bonds), before, after)
 
     def powers(
         self,
@@ -69,7 +70,7 @@ class Transfer:
             raise Refused(f"a sweep needs lengths, in rising order, unlike {counts!r:.80}")
         start = self._boundary(first, "first", self._row.before)
         end = self._boundary(last, "last", self._row.after).as_end()
-        return unrolled(start, [self._row] * counts[-1], [end], counts)
+        return unrolled(start, repeated(self._row, counts[-1], Rounding()), [end], counts)
 
     def eigenvalues(self, k: int, client: Client | None = None, **options: Any) -> Result:
         """The k of largest modulus, in falling order, each as often as it occurs, from one job.
@@ -86,7 +87,8 @@ class Transfer:
 
     def search(self, k: int) -> tuple[Network, dict[str, Any]]:
         """The job of `eigenvalues`, as `(network, options)` for `Client.submit` or a file."""
-        tensors, after = list(self._row.tensors), list(self._row.after)
+        tensors = [(nearest(array), labels) for array, labels in self._row.tensors]
+        after = list(self._row.after)
         for place, label in enumerate(after):
             if label in self._row.before:  # The engine takes no bond that is on both sides.
                 after[place] = object()
@@ -138,6 +140,14 @@ def transfer(
         )
     network = _plain_network(arrays, inputs if len(given) == 3 else None)
     return Transfer(network, tuple(given[-2]), tuple(given[-1]))
+
+
+def _with_long_factor(row: Network) -> list[Tensor]:
+    """Its tensors. The last has the digits that rounding took from quimb's power of ten."""
+    tensors = tensors_of(row)
+    for pair in with_precise_factors(row).factors[len(row.factors) :]:
+        tensors[-1] = np.array(row.factors[-1] * pair.sum(dtype=np.longdouble)), ()
+    return tensors
 
 
 def _plain_network(arrays: Any, inputs: Iterable[Labels] | None) -> Network:

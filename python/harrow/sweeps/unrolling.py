@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from ..circuits.exact_zeros import Tensor
+from ..circuits.rounding import Rounding
 from ..embedded import contract
 from ..errors import Refused
 from ..network import Labels, Network, as_network, in_doubles_only
@@ -52,6 +53,18 @@ def as_count(value: Any, name: str) -> int:
     return count
 
 
+def repeated(layer: Layer, count: int, rounding: Rounding) -> list[Layer]:
+    """Each copy has a rounding of its own, of any arrays that are in long doubles."""
+    _require_few_enough(count * len(layer.tensors))
+    copies = rounding.repeated(list(layer.tensors), count)
+    return [Layer(tensors, layer.before, layer.after) for tensors in copies]
+
+
+def _require_few_enough(count: int) -> None:
+    if count > _MOST_TENSORS:
+        raise Refused(f"the sweep would have {count} tensors, and the most is {_MOST_TENSORS}")
+
+
 def unrolled(
     start: Layer,
     steps: Sequence[Layer],
@@ -62,8 +75,7 @@ def unrolled(
     """Reads each of `ends` after each number of steps in `times`, which rise, and then `last`."""
     count = len(times) * sum(len(one.tensors) for one in ends)
     count += sum(len(one.tensors) for one in (start, *steps))
-    if count > _MOST_TENSORS:
-        raise Refused(f"the sweep would have {count} tensors, and the most is {_MOST_TENSORS}")
+    _require_few_enough(count)
     listed = _List()
     bonds, done = listed.add(start, ()), 0
     readings = []
