@@ -36,7 +36,7 @@ class Shared:
     def log2_noise(self) -> float:
         """Of the mantissa's absolute error."""
         size = largest(self.mantissa)
-        if not size and self.log2_error is not None:
+        if (not size or self.error_estimate == math.inf) and self.log2_error is not None:
             return self.log2_error - self.exp2
         if not (math.isfinite(self.error_estimate) and math.isfinite(size)):
             return math.inf

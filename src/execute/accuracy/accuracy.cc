@@ -18,6 +18,7 @@
 #include "execute/accuracy/proved.h"
 #include "execute/accuracy/rounding_mode.h"
 #include "execute/accuracy/tunables.h"
+#include "execute/accuracy/units.h"
 #include "execute/environments.h"
 #include "execute/given_environments.h"
 #include "execute/readings.h"
@@ -129,6 +130,27 @@ std::vector<double> compare_outputs(const Plan& plan, const ResultSummary& first
   return distances;
 }
 
+// Turns the distances of compare_outputs() into the units of each output's evidence.
+std::vector<double> in_units_of(std::vector<Evidence>& evidence, std::vector<double> distances,
+                                const Plan& plan, const ResultSummary& answer,
+                                const std::vector<LaterRun>& later) {
+  std::vector<double> log2_sizes(distances.size(), -INFINITY);
+  for (const auto& [run, file, summary] : later) {
+    const std::vector<WideFactor> inverses = inverses_by_output(plan, run, answer);
+    for (std::size_t i = 0; i < inverses.size(); ++i) {
+      const ResultSummary& output = summary.output(i);
+      const double log2_size = std::log2(output.largest * inverses[i].mantissa) +
+                               static_cast<double>(output.exp2 + inverses[i].exp2);
+      log2_sizes[i] = std::max(log2_sizes[i], log2_size);
+    }
+  }
+  for (std::size_t i = 0; i < distances.size(); ++i) {
+    distances[i] =
+        in_unit_of(evidence[i], answer.output(i).running.exp2, distances[i], log2_sizes[i]);
+  }
+  return distances;
+}
+
 // Errors are relative to the largest element.
 std::string describe(const Evidence& evidence) {
   const RunningErrors& running = evidence.running;
@@ -218,10 +240,14 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].distances.push_back(found[i]);
     if (problems) problems->count_as(rounding);
   };
+  const auto measure = [&](const std::vector<LaterRun>& later) {
+    return in_units_of(evidence, compare_outputs(plan, answer, result_file, later, observe), plan,
+                       answer, later);
+  };
   for (const std::uint32_t run : made(Rounding::kPerturbed))
-    count_as(Rounding::kPerturbed, compare(run));
+    count_as(Rounding::kPerturbed, measure({add_later(run, scratch_file)}));
   for (const std::uint32_t run : made(Rounding::kLoud)) {
-    const std::vector<double> found = compare(run);
+    const std::vector<double> found = measure({add_later(run, scratch_file)});
     const double level = loudness(plan.checks, run);
     for (std::size_t i = 0; i < found.size(); ++i) evidence[i].loud = found[i] / level;
     if (problems) problems->count_as(Rounding::kLoud, level);
@@ -231,15 +257,19 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
     if (run % 2 == 1) continue;
     const TemporaryFolder scratch(std::filesystem::absolute(scratch_file).parent_path());
     const Path twin_file = scratch.path() / "twin";
-    const std::vector<double> found =
-        compare_outputs(plan, answer, result_file,
-                        {add_later(run - 1, twin_file), add_later(run, scratch_file)}, observe);
-    count_as(Rounding::kPerturbed, found);
+    count_as(Rounding::kPerturbed,
+             measure({add_later(run - 1, twin_file), add_later(run, scratch_file)}));
   }
   wide::finish_result(plan, answer, result_file);
   Conclusion conclusion = judge_outputs(plan, evidence, std::move(answer), result_file);
-  const auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
-  if (problems && whole && whole->inexactness == Inexactness::kNone) {
+  auto* whole = std::get_if<Accuracy>(&conclusion.verdict);
+  const bool has_sound_batch = problems && whole && whole->inexactness == Inexactness::kNone;
+  if (has_sound_batch && evidence.front().running.exp2 != conclusion.summary.running.exp2) {
+    // All its problems are noise, and have passed by the `atol` along with the whole.
+    whole->problems = {.axes = plan.checks.problem_axes,
+                       .error_of_others = INFINITY,
+                       .log2_error_within_atol = whole->log2_error};
+  } else if (has_sound_batch) {
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
     if (auto* next = std::get_if<NextRun>(&conclusion.verdict))
       next->doubt = "it passes as a whole, but not in each problem";

@@ -284,6 +284,8 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
                   .claims = UINT8_MAX,
                   .runs = static_cast<std::uint32_t>(trial.evidence.front().runs.size())};
   std::byte* place = &trial.record[sizeof head];
+  bool has_overflowed =
+      false;  // An error has, which may yet meet the `atol`: see accuracy/units.h.
   for (std::size_t number = 0; number < trial.evidence.size(); ++number) {
     const Evidence& evidence = trial.evidence[number];
     const AccuracyVerdict verdict = weigh(checks, evidence);
@@ -293,6 +295,7 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
     }
     const Accuracy accuracy = with_claims(std::get<Accuracy>(verdict), checks, evidence);
     head.claims &= claims_of(accuracy);
+    has_overflowed |= checks.goal.atol > 0 && accuracy.log2_error == INFINITY;
     head.inexactness = std::max(head.inexactness, static_cast<std::uint8_t>(accuracy.inexactness));
     const OutputHead own{evidence.largest == 0 ? 0 : evidence.running.exp2, accuracy.error_estimate,
                          accuracy.log2_error};
@@ -301,7 +304,7 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
   }
   std::memcpy(trial.record.data(), &head, sizeof head);
   trial.wanted.reset();
-  trial.is_left_over = Inexactness{head.inexactness} == Inexactness::kUnderflow;
+  trial.is_left_over = has_overflowed || Inexactness{head.inexactness} == Inexactness::kUnderflow;
 }
 
 }  // namespace harrow
