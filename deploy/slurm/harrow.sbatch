@@ -101,6 +101,7 @@ export outdated=.outdated-by
 # start, since NFS remembers for a while that a name is absent.
 #
 #     signalled    Slurm has sent SIGTERM, so it is ending the allocation
+#     short        fewer tasks are left than the four voters that a backup needs
 #     disposable   the nodes' data may be deleted
 #     over         the nodes are to stop
 #     answered     some task is still there; the script keeps taking this back
@@ -186,18 +187,22 @@ may_lose() {
 }
 
 # A ledger restarts only with all its voters. Each change was on three disks, so one is left.
-recover_at() {
-  "$HARROW_PROGRAM" recover --address "$1" --certificates "$folder/certificates" --accept-the-risk
-}
+recover() { "$HARROW_PROGRAM" recover --certificates "$folder/certificates" --address "$@"; }
+recover_at() { recover "$1" --accept-the-risk; }
+
+# Hosts that failed long ago may be many, since the cluster has replaced them.
+recovers_all_at() { [[ $(recover "$1" 2> /dev/null) == *"has every confirmed change"* ]]; }
 
 # SIGTERM has restarted the nodes, but not those of a failed host. Fails if the ledger then serves
 # but may lack something, since no backup of it may then stand for the folders.
 revive_ledger() {
-  local missing deadline=$((SECONDS + 6))
+  local missing survivors deadline=$((SECONDS + 6))
   until all_have restarted || (( SECONDS >= deadline )); do sleep 0.1; done
   missing=$(grep -vxFf "$notes/restarted" "$folder/tasks")
-  [[ $missing ]] && may_lose "$missing" "$folder/tasks" || return 0
-  recover_at "$(sed 16q "$notes/restarted" | addresses)"  # It refuses if there is a quorum.
+  survivors=$(sed 16q "$notes/restarted" | addresses)
+  [[ $missing ]] && { may_lose "$missing" "$folder/tasks" || recovers_all_at "$survivors"; } || return 0
+  (( $(wc -l < "$notes/restarted") >= 4 )) || declare_that short
+  recover_at "$survivors"  # It refuses if there is a quorum.
   (( $? != 1 ))
 }
 
@@ -223,8 +228,8 @@ back_up() {
   done
 }
 
-# A task adds a line to the note `died` if its node does, to `restarted` if it starts that again,
-# and to `finished` when it has cleaned up.
+# A task adds a line to the note `terminated` if it gets SIGTERM, to `died` if its node does without
+# that, to `restarted` if it starts its node again, and to `finished` when it has cleaned up.
 all_have() {
   local lines tasks
   mapfile lines < "$notes/$1"
@@ -298,6 +303,7 @@ start_node() {
 # For a script whose host has failed. After SIGTERM, Slurm has decided what becomes of the job.
 take_over() {
   echo "The script has fallen silent, so $id takes the cluster down"
+  HARROW_ADDRESS=$address,$HARROW_ADDRESS  # The first hosts may all have failed with the script's.
   start_pulse
   [[ ! -e $folder/unsaved ]] || back_up  # One that has not served may lack what it was to restore.
   rm -f "$folder/env"
@@ -308,7 +314,21 @@ take_over() {
     timeout -s KILL 60 scancel "$job"
 }
 
+# A host that shuts down sends SIGTERM too. Slurm's reaches every host that has not failed.
+note_sigterm() {
+  grep -qxF "$task" "$notes/terminated" || echo "$task" >> "$notes/terminated"
+  (( 2 * $(count_hosts < "$notes/terminated") < $(count_hosts < "$folder/tasks") )) ||
+    declare_that signalled
+}
+
+# An empty node that only votes, on the port after those of its host's tasks.
+start_fourth_voter() {
+  local port=$((first_port + $(grep -c "^[0-9]* $SLURMD_NODENAME " "$folder/tasks")))
+  contacts=$address id=$id-fourth address=${address%:*}:$port data=$fourth_data start_node --rejoin
+}
+
 stop_node() {
+  [[ -z $fourth ]] || { end_process INT "$fourth"; rm -rf "$fourth_data"; }
   [[ -z $node ]] || end_process INT "$node"
   ! is disposable || (trap '' TERM; rm -rf "$data")
   echo "$id" >> "$notes/finished"
@@ -316,10 +336,11 @@ stop_node() {
 
 run_node() {
   local id=$SLURMD_NODENAME-$SLURM_LOCALID place address data node pulse heard silence=0
-  local stopped restarted
-  trap 'declare_that signalled' TERM
+  local task stopped terminated restarted fourth fourth_data
+  trap 'terminated=1' TERM
   trap 'stopped=1' INT
   read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
+  task=$(sed -n "${place%:*}p" "$folder/tasks")
   [[ -O $data ]] || mkdir -m 700 "$data" || return
   start_node ${contacts:+--rejoin} &
   node=$!
@@ -329,13 +350,19 @@ run_node() {
     if [[ $node ]] && ! runs "$node"; then
       node=
       sleep 0.2  # Slurm signals one process after another.
-      is signalled || echo "$id" >> "$notes/died"
+      [[ $terminated ]] || is signalled || echo "$id" >> "$notes/died"
     fi
+    [[ -z $terminated ]] || is signalled || note_sigterm
     if [[ -z $node ]] && is signalled && ! is over; then  # The backup needs it.
       start_node --rejoin &
       node=$!
-      [[ $restarted ]] || sed -n "${place%:*}p" "$folder/tasks" >> "$notes/restarted"
+      [[ $restarted ]] || echo "$task" >> "$notes/restarted"
       restarted=1
+    fi
+    if [[ -z $fourth ]] && is short && [[ $(sed 1q "$notes/restarted") == "$task" ]]; then
+      fourth_data=$(mktemp -d "$data.XXXXXXXX")
+      start_fourth_voter &
+      fourth=$!
     fi
 
     # The tasks lose patience one after another, and the first to do so starts a pulse of its own.
@@ -585,7 +612,8 @@ fi
 step= command_pid= served= closing= cancelled= goes_on= exit_code=
 start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
-touch "$notes"/{signalled,disposable,over,answered,deserted,pulse,died,restarted,finished} || exit
+touch "$notes"/{signalled,short,disposable,over,answered,deserted,pulse} \
+  "$notes"/{terminated,died,restarted,finished} || exit
 export notes
 trap at_exit EXIT
 trap 'exit 143' TERM

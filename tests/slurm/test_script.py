@@ -142,6 +142,52 @@ def test_a_notice_is_followed_by_a_backup_though_a_voters_host_has_failed(batch)
     assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
 
 
+def test_and_though_only_three_hosts_are_left(batch):
+    job = submit_one(batch.serve(hosts=range(1, 6)))
+    signal_groups(batch.tasks()[-2:], signal.SIGKILL)
+    signal_groups(batch.tasks(), signal.SIGTERM)
+    assert batch.exit_code() == 75 and len(batch.node_folders()) == 2
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_and_though_more_have_failed_if_three_voters_are_left(batch):
+    client = batch.serve(hosts=range(1, 9))
+    job = submit_one(client)
+    voters = [node.voter for node in sorted(client.nodes(), key=lambda node: node.id)]
+    failing = [task for task, votes in zip(batch.tasks(), voters, strict=True) if not votes][:2]
+    signal_groups([*failing, batch.tasks()[voters.index(True, 1)]], signal.SIGKILL)
+    signal_groups(batch.tasks(), signal.SIGTERM)
+    assert batch.exit_code() == 75 and not (batch.folder / "unsaved").exists()
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_a_host_that_shuts_down_does_not_end_the_allocation(batch):
+    client = batch.serve("sleep", "1000")
+    signal_groups(batch.tasks()[-1:], signal.SIGTERM)
+    [notes] = batch.folder.glob("notes.*")
+    eventually(lambda: "h6" in (notes / "terminated").read_text())
+    eventually(lambda: sum(node.alive for node in client.nodes()) == 5)
+    job = submit_one(client)
+    assert not (notes / "signalled").read_text() and batch.script.poll() is None
+    signal_groups(batch.tasks()[-1:], signal.SIGKILL)
+    batch.warn()
+    assert batch.exit_code() == 75
+    assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_a_task_that_takes_over_needs_none_of_the_first_five_hosts(batch):
+    before_each("backup", batch, 'echo "$HARROW_ADDRESS" > asked~; mv asked~ asked')
+    batch.serve(hosts=range(1, 7))
+    batch.script.kill()
+    batch.script.wait()
+    signal_groups(batch.tasks()[:5], signal.SIGKILL)
+    [notes] = batch.folder.glob("notes.*")
+    (notes / "signalled").write_text("yes\n")  # It spares the test a minute's wait.
+    eventually((batch.top / "asked").exists)
+    last = (batch.folder / "tasks").read_text().splitlines()[-1].split()[2]
+    assert (batch.top / "asked").read_text().startswith(last)
+
+
 def test_a_task_makes_the_backup_if_the_script_has_died(batch):
     job = submit_one(batch.serve())
     batch.script.kill()

@@ -288,6 +288,8 @@ RecoveryPlan plan_recovery(const std::vector<std::string>& addresses,
     plan.end = reports.at(choices[0]).log->end;
     plan.risk = fmt::format("The ledger will go on from the log at {}, which ends at entry {}.",
                             plan.survivor, plan.end.index);
+    // The Slurm script looks for these words.
+    if (has_all_changes(choices[0], reports)) plan.risk += " That log has every confirmed change.";
   }
   plan.risk +=
       " The jobs, results, tokens and quotas that it lacks are restored from the disks of the "
