@@ -31,7 +31,7 @@ from .support import (
     submit_endless_job,
 )
 
-RELEASES = [Path(__file__).parent / f"releases/format-{number}.tar.xz" for number in (6, 7, 8)]
+RELEASES = [Path(__file__).parent / f"releases/format-{number}.tar.xz" for number in (6, 7, 8, 9)]
 NEXT_FORMAT = Path(find_program()).resolve().parent / "harrow_next"
 needs_next_format = pytest.mark.skipif(not NEXT_FORMAT.exists(), reason="`make test` builds it")
 
@@ -106,7 +106,7 @@ def test_tokens_revocations_and_quotas_are_kept(upgraded):
         connect(expected["revoked_token"]).jobs()
 
 
-@pytest.mark.parametrize("release", [7, 8])
+@pytest.mark.parametrize("release", [7, 8, 9])
 def test_a_released_backup_restores_whole(tmp_path, release):
     with tarfile.open(Path(__file__).parent / f"releases/backup-{release}.tar.xz") as archive:
         archive.extractall(tmp_path)

@@ -118,7 +118,7 @@ TEST(Format, ReadsTheRecordsOfFormat6) {
   expect_to_read<schedule::Manifest>("(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n)");
 }
 
-// Nor these. They have its messages too, since its nodes may run beside ours.
+// Nor those of the next two tests. They have messages too, since nodes of two releases may meet.
 TEST(Format, ReadsTheRecordsAndMessagesOfFormat8) {
   expect_to_read<KeyOfJob>("(s(nn))");
   expect_to_read<VoterReport>(
@@ -172,6 +172,56 @@ TEST(Format, ReadsTheRecordsAndMessagesOfFormat8) {
       "((s)(n)nnnnnr8*n(r8nnnr8r8r8r8)(r4r4nr4)(r8r8r8)?(nn(?nn(nn*n))n*(n*(s))r8r8nsr8)?(n(s?("
       "([32]n)n*(s))nn)?(*nn(nr8r8n?(*nn*nnr8r8r8?r8?r8)?(*n*nnn))(s?(([32]n)n*(s))nn)nn?r16)*("
       "r8nnnr8r8r8r8)n*n)?(ns*n*nsn)n?(nr8r8)?(n*((s)(s)r8n))r8n?n)");
+}
+
+TEST(Format, ReadsTheRecordsAndMessagesOfFormat9) {
+  expect_to_read_added<Plan>(
+      "((**n*n*n*sn*n*n?nn)*<nn>(*(nn)*(nn)*(nn)*(*(nn)*(nn)nnn)*({(nnn)(n*(nn)*(nn)*(n*(nn)n)n"
+      "n)(nnnnn)(n)((n*(nn)*(nn)*(n*(nn)n)nn)?n*n)(nn)(nn)(n*(n*(nn)*(nn)n))(n*(nn)nn)(*n*(nn)n"
+      ")(nn*nnn)}nnnr4)nn**nnnnnnn((*n)**n*n*(nn))*<n(((*(nn)n)(*(nn)n)(*(nn)n)(*(nn)n)*(*(*(nn"
+      "nn)n*(nn))*n*n)?*n?*n*(nn))(nr8r8r8)nnn*n)>*<n(((*(nn)n)(*(nn)n)(*(nn)n)(*(nn)n)*(*(*(nn"
+      "nn)n*(nn))*n*n)?*n?*n*(nn))(nr8r8r8)nnn*n)>n*(nnn)?(*n*nnnnn)*r8(nn))nnnn(r8r8r8nr8nnr8r"
+      "8r8r8r8r8sr8r8s)((?nr8r8n?n?n)n*nnr8*nnnnnn)ns?n?((*n*n*nn)nnnn)?(r8r8*<n*r8>(**n*n*n*sn"
+      "*n*n?nn)nn*r8n)?(*<n(*(r8r8r8r8)nn)>r8r8n(r8r8r8)))");
+  expect_to_read_added<JobRecord>(
+      "((s)ssnr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnnnn)r8r8r8?r8sn?(nnn(nnr8n)?(nnr8n)(*<nn>n)?"
+      "(nn)sn)?r8)");
+  expect_to_read_added<JobEnd>(
+      "(nsr8?(*nn(nr8r8n?(*nn*nnr8r8r8?r8?r8?r8)?(*n*nnn)nn)(s?(([32]n)n*(s))nn)nn?r16))");
+  expect_to_read_added<Progress>(
+      "((n)nnn*nn(r8nnnr8r8r8r8)?r8sn(nr8r8s)sr8r8(nnnnr8)r8*(s)s(n)*<(n)n>?(n(nnr8n)(nn))(nnnn"
+      "ss))");
+  expect_to_read_added<QueueEntry>(
+      "(snr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnnnn)(nr8nnn*(s)*((s)(n))?n*((s)(n))*((s)(n))?r8n"
+      "?r8nn)?(nn))");
+  expect_to_read_added<Loan>(
+      "(n?((s)(n))n*(((s)(n))ssns)*((s)(n))ns?r8?r8r8n?(s)?(s)n*((s)(n))nnn?r8?r8n*<((s)(n))n>r"
+      "8n(nn))");
+  expect_to_read_added<Fallback>(
+      "(((s)ssnr8(nnnnnnnnr8nnr8r8r8r8r8(nn*<nn>)*nnnnn)r8r8r8?r8sn?(nnn(nnr8n)?(nnr8n)(*<nn>n)"
+      "?(nn)sn)?r8)([32]n))");
+  expect_to_read_added<NodeProfile>("((s)sssnnnnn(r8r8r8r8r8r8r8r8)n(nnn)nsnnn)");
+  expect_to_read_added<Roster>("(nn*((n)(sn)nnn)(sn)*(sn)n*(sn))");
+  expect_to_read_added<HostRecord>("((r8r8r8r8r8r8r8r8)nr8)");
+  expect_to_read_added<VoterReport>(
+      "((n)nn?((n)(nn)n*((n)(sn)nnn)*((n)(sn)nnn)nnnn)nnn?(nn*((n)(sn)nnn)(sn)*(sn)n*(sn))nn?(s"
+      "n)nn)");
+  expect_to_read_added<StartMember>(
+      "((n)nn*((n)(sn)nnn)?(nn*((n)(sn)nnn)(sn)*(sn)n*(sn))((nn)nn)?nnn)");
+  expect_to_read_added<TellRoster>("((nn*((n)(sn)nnn)(sn)*(sn)n*(sn)))");
+  expect_to_read_added<RosterReply>("(?(nn*((n)(sn)nnn)(sn)*(sn)n*(sn))sn)");
+  expect_to_read_added<schedule::Manifest>(
+      "(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n?((?nn(nn*n))n*(n(*(nn)*(nn)nnn)?n)))");
+  expect_to_read_added<schedule::Assignment>(
+      "(nnn*n?(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s))n*nr8?n?((?nn(nn*n))n*(n(*(nn)*(nn)nnn)?n)))"
+      "?nnnn)");
+  expect_to_read_added<schedule::Order>(
+      "(n?(([32]n)*(((s)(n))ssns)*n?(((s)(n))ssns)n)?(nnn*n?(([32]n)((s)(n)n)(?nn(nn*n))n*(n*(s"
+      "))n*nr8?n?((?nn(nn*n))n*(n(*(nn)*(nn)nnn)?n)))?nnnn)r8r8nn*n*nn)");
+  expect_to_read_added<schedule::Report>(
+      "((s)(n)nnnnnr8*n(r8nnnr8r8r8r8)(r4r4nr4)(r8r8r8)?(nn(?nn(nn*n))n*(n*(s))r8r8nsr8)?(n(s?("
+      "([32]n)n*(s))nn)?(*nn(nr8r8n?(*nn*nnr8r8r8?r8?r8?r8)?(*n*nnn)nn)(s?(([32]n)n*(s))nn)nn?r"
+      "16)*(r8nnnr8r8r8r8)n*n)?(ns*n*nsnn)n?(nr8r8)?(n*((s)(s)r8n))r8n?n)");
 }
 
 template <typename... Types>
