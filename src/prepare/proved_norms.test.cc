@@ -166,8 +166,9 @@ TEST_F(ProvedNorm, TheChecksumsThresholdFollowsTheTolerance) {
 }
 
 TEST_F(ProvedNorm, ARunThatMissesAThresholdIsKeptAndAsksForItsCheck) {
-  auto [plan, if_in_doubt] = prove(proof::lattice({8, 10}, Kind::kDecaying, 1), 1e-10, 3);
-  EXPECT_TRUE(if_in_doubt.value().unproved);
+  const PreparedJob job = prove(proof::lattice({8, 10}, Kind::kDecaying, 1), 1e-10, 3);
+  const Plan& plan = job.plan;
+  EXPECT_TRUE(job.if_in_doubt.value().unproved);
   const RangeTask task = all_ranges(problem_, plan).front();
   run_gang(problem_, plan, 3, {task});
   EXPECT_EQ(std::get<Accuracy>(verdict_on(plan, task)).assurance, Assurance::kBounded);
