@@ -734,6 +734,7 @@ components:
             least_error_of_inexact: {type: [number, "null"], description: "The best of those, relative to itself. Null if it is infinite, or an older release made the result."}
             log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
             log2_error_within_atol: {type: [number, "null"], description: "The largest absolute error of the problems that pass only by the atol. Null if there are none, or it is not known."}
+            one_is_no_zero: {type: boolean, description: "The checks have shown that some inexact problem is no zero, though it is faint. Only a job with precision `double` looks for that."}
             error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
         samples:
           type: [object, "null"]

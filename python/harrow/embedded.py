@@ -78,6 +78,9 @@ class Plan:
     warning: str | None
     explanation: str = field(repr=False)
 
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update({"symmetry": None} | state)  # Format 6 had none.
+
     def __str__(self) -> str:
         return self.explanation
 

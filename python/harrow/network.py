@@ -28,6 +28,7 @@ Labels = Sequence[Hashable]
 
 _LARGEST_POWER_OF_TEN = 300  # That one float is sure to hold.
 _EXACT_POWERS_OF_TEN = range(23)
+_WIDE_ENOUGH = decimal.Context(prec=60, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
 _LARGEST_EXACT_INTEGER = 2**53  # Beyond it, doubles skip some.
 _TYPES_READ_BY_ENGINE = (np.float32, np.float64, np.complex64, np.complex128)
 
@@ -62,6 +63,10 @@ class Structure:
         self.joint: Labels = ()
         #: Empty, or else the one index whose values are contracted as separate samples.
         self.sample_index: Labels = ()
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        """Format 6 had none of these."""
+        vars(self).update({"given": state["inputs"], "joint": (), "sample_index": ()} | state)
 
     def to_json(self, extra_scalars: int = 0, last_is_pair: bool = False) -> bytes:
         names = self.names
@@ -130,12 +135,17 @@ def with_precise_factors(network: Network) -> Network:
     the rounding of the power of ten."""
     if (exponent := network.structure.exponent) in _EXACT_POWERS_OF_TEN:
         return network
-    wide_enough = decimal.Context(prec=60, Emax=decimal.MAX_EMAX, Emin=decimal.MIN_EMIN)
-    ratio = wide_enough.power(10, decimal.Decimal.from_float(exponent))
-    for factor in factors_of_power_of_ten(exponent):
-        ratio = wide_enough.divide(ratio, decimal.Decimal.from_float(factor))
-    correction = np.array([1, float(wide_enough.subtract(ratio, 1))])
+    # They come first. A network from an older pickle may have rounded them differently.
+    factors = network.factors[: len(factors_of_power_of_ten(exponent))]
+    correction = np.array([1, float(_WIDE_ENOUGH.subtract(_still_lacking(exponent, factors), 1))])
     return replace(network, factors=[*network.factors, correction])
+
+
+def with_exponent(network: Network, exponent: Any) -> Network:
+    """For one that has no factors yet: times quimb's power of ten."""
+    structure = copy.copy(network.structure)
+    structure.exponent = real_exponent(exponent)
+    return Network(structure, network.arrays, factors_of_power_of_ten(structure.exponent))
 
 
 def as_network(
@@ -192,8 +202,8 @@ def as_network(
     if signed is not inputs:  # An open index that only signs have spread runs over no problems.
         spread = set(Structure(inputs, None, {}).output) - set(Structure(signed, None, {}).output)
         structure.joint = [label for label in structure.output if label in spread]
-    structure.exponent = exponent
-    return Network(structure, arrays, factors_of_power_of_ten(exponent))
+    network = Network(structure, arrays, [])
+    return with_exponent(network, exponent) if exponent else network
 
 
 def as_structure(
@@ -360,8 +370,21 @@ def real_exponent(exponent: Any) -> float:
 
 
 def factors_of_power_of_ten(exponent: float) -> list[float]:
+    """Their product has only one rounding, which a wide result's estimate allows for."""
     if not np.isfinite(exponent):
         raise Refused(f"the network's exponent is {exponent}")
     count, rest = divmod(abs(exponent), _LARGEST_POWER_OF_TEN)
     powers = [_LARGEST_POWER_OF_TEN] * int(count) + [rest]
-    return [10.0 ** (power if exponent > 0 else -power) for power in powers if power]
+    factors = [10.0 ** (power if exponent > 0 else -power) for power in powers if power]
+    if len(factors) > 1:
+        factors[-1] = float(_still_lacking(exponent, factors[:-1]))
+    return factors
+
+
+def _still_lacking(exponent: float, factors: list[float]) -> decimal.Decimal:
+    """10**exponent over their product."""
+    ratio = _WIDE_ENOUGH.power(10, decimal.Decimal.from_float(exponent))
+    for factor, count in Counter(factors).items():
+        power = _WIDE_ENOUGH.power(decimal.Decimal.from_float(factor), count)
+        ratio = _WIDE_ENOUGH.divide(ratio, power)
+    return ratio

@@ -1,8 +1,9 @@
-"""Reads the numbers of a Result that was pickled in format 7 or 8."""
+"""Reads the numbers of results that were pickled in formats 6 to 8."""
 
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from .values.entries import Entries, normalised, quiet
 from .values.rule import with_failures
@@ -32,3 +33,10 @@ def numbers_of(state: dict[str, Any]) -> tuple[Shared | None, Entries | None]:
 
     failed, are_zeros = np.asarray(problems.inexact), getattr(problems, "are_zeros", False)
     return None, with_failures(entries, failed, problems.cause, problems.reason, are_zeros)
+
+
+def with_head(records: NDArray[np.void], head: list[tuple[str, str]]) -> NDArray[np.void]:
+    """Records of samples, with the fields that have taken the place of unused zeros."""
+    names = records.dtype.names or ()
+    outputs = [(name, records.dtype[name]) for name in names if name.isdigit()]
+    return records.view([*head, *outputs])

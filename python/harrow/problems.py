@@ -58,6 +58,8 @@ def checked_result(
             shared = replace(shared, error_of_problems=error, log2_error_within_atol=within)
         if found["inexact"]:
             entries, losses = _with_verdicts(summary, shared)
+        if low_parts:
+            low_parts = _by_problem(low_parts, found, shared, entries)
     result = Result._of(shared, entries, bool(found), summary["assurance"], labels)
     atol = with_own_axes(atol_of(summary), shared.own_axes or ())
     result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol)
@@ -145,6 +147,9 @@ def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, .
     sorted_ = of_problems(entries, result.assurance, labels)
     atol = with_own_axes(result._atol, range(1, sorted_.ndim))
     sorted_ = sorted_._with(stats=result.stats, precision=result.precision, _atol=atol)
+    if wide := result._low_parts:
+        taken = replace(wide.taken(select), error_estimate=wide.error_estimate)
+        sorted_ = sorted_._with(_low_parts=taken)
     if not (entries.doubts and result._losses):
         return sorted_
     failure = entries.doubts.failure
@@ -157,6 +162,17 @@ def sorted_problems(result: Result, select: Selection, labels: tuple[Hashable, .
 def _figure(number: float | None) -> float:
     """JSON has no infinity."""
     return math.inf if number is None else float(number)
+
+
+def _by_problem(
+    wide: LowParts, found: dict[str, Any], shared: Shared, entries: Entries | None
+) -> LowParts:
+    """Each problem that has passed has an error of its own size."""
+    of_both = replace(shared, error_of_problems=_figure(found["error_of_others"]))
+    errors = np.minimum(of_both.log2_noise_by_problem + wide.exp2, wide.log2_error)
+    if entries:
+        errors = np.where(inexact(entries), wide.log2_error, errors)
+    return replace(wide, log2_error=errors)
 
 
 def _with_verdicts(summary: dict[str, Any], shared: Shared) -> tuple[Entries, Losses]:

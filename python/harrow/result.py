@@ -6,6 +6,7 @@ which they leave it.
 
 import numbers
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from dataclasses import replace
 from fractions import Fraction
 from typing import Any
 
@@ -15,7 +16,15 @@ from numpy.typing import NDArray
 from .old_pickles import numbers_of
 from .values import arithmetic, plain_calls, rule
 from .values.entries import Entries, Mask, Selection
-from .values.labels import Labels, MovedLabels, NumberedLabels, axis_of, left_after, matched
+from .values.labels import (
+    Labels,
+    MovedLabels,
+    NumberedLabels,
+    axis_of,
+    left_after,
+    matched,
+    transposed,
+)
 from .values.numbers import Numbers
 from .values.operands import entries_of, instances_in, is_taken_by_item
 from .values.shared import Shared
@@ -128,6 +137,10 @@ class Result(Numbers):
             old = Result._of(shared, entries, entries is not None, assurance, labels)
             state = vars(old._with(stats=state["stats"], environments=state.get("environments")))
         vars(self).update(state)
+        if (wide := self._low_parts) and self._are_problems and isinstance(wide.log2_error, float):
+            own = self._entries()  # Format 9 gave each problem the error of the largest.
+            errors = np.minimum(wide.log2_error, own.log2_errors + own.exp2)
+            vars(self).update(_low_parts=replace(wide, log2_error=errors))
 
     # Taking entries and moving axes.
 
@@ -152,15 +165,17 @@ class Result(Numbers):
         """The same tensor, with its axes in the order of `labels`.
 
         Without any it is `.T`. numpy's functions give one argument, which has the axes' positions.
+        Raises ValueError if the labels are numbers that, as positions, would give another order.
         """
         if not labels:
             return self.T
         if len(labels) == 1 and isinstance(labels[0], list | tuple | range | np.ndarray | None):
             is_label = isinstance(labels[0], tuple | None) and self.labels == labels
             return self if is_label else self._moved(labels[0])
+        return self._in_order(transposed(self.labels, labels))
+
+    def _in_order(self, labels: Labels) -> "Result":
         axes = [axis_of(self.labels, label) for label in labels]
-        if set(labels) <= set(range(-self.ndim, self.ndim)):
-            labels = NumberedLabels(labels)
         return self._taken(lambda entries: entries.transpose(axes), labels)
 
     @property
@@ -276,14 +291,16 @@ class Result(Numbers):
         return self._giving(arithmetic.power(entries, ratio), self.labels)
 
     def _part(self, take: Callable[[Any], Any]) -> "Result":
-        return self._giving(arithmetic.part(self._operand(), take), self.labels)
+        part = self._giving(arithmetic.part(self._operand(), take), self.labels)
+        low_parts = self._low_parts and self._low_parts.part(take)
+        return part._with(precision=self.precision, _low_parts=low_parts)
 
     def _quotient(self, a: Entries, b: Entries) -> Entries:
         self._require_digits(b, b.mantissa == 0)
         return arithmetic.divide(a, b)
 
     def _ratio(self, a: Entries, b: Entries) -> Entries:
-        return rule.as_ratio(self._quotient(a, b), b)
+        return rule.as_ratio(self._quotient(a, b))
 
     def _require_digits(self, entries: Entries, where: Mask) -> None:
         """An entry that has none must not be blamed for being zero or negative."""
@@ -295,7 +312,7 @@ class Result(Numbers):
         if not isinstance(other, Result):
             return entries_of(other), self.labels or ()
         labels, must_turn = matched(self.labels, other.labels)
-        return (other.transpose(*labels) if must_turn else other)._operand(), labels
+        return (other._in_order(labels) if must_turn else other)._operand(), labels
 
     def _combined(self, other: Any, operation: Callable[[Entries, Entries], Entries]) -> "Result":
         operand, labels = self._matched(other)
@@ -350,10 +367,10 @@ class Result(Numbers):
             return signs
         if isinstance(other, Result):
             labels, must_turn = matched(self.labels, other.labels)
-            other = (other.transpose(*labels) if must_turn else other)._low_parts
+            other = (other._in_order(labels) if must_turn else other)._low_parts
         if other is None or list(instances_in(other, Result)):
             return signs
-        return self._low_parts.without_ties(other, signs)
+        return self._low_parts.signs_against(other, signs, arithmetic.subtract(ours, theirs))
 
     # numpy.
 
@@ -371,7 +388,8 @@ class Result(Numbers):
             if ufunc is np.sqrt and self._inexact() is not None:
                 (abs(self) ** 0.5)._released(with_zeros=True)
                 return ufunc(self.value)
-        if any(isinstance(one, Result) for one in options.get("out", ())):
+        written = inputs[:1] if method == "at" else options.get("out", ())
+        if any(isinstance(one, Result) for one in written):
             return NotImplemented
         return plain_calls.call(
             ufunc if method == "__call__" else getattr(ufunc, method), inputs, options

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
+from .old_pickles import with_head
 from .problems import CAUSES, atol_of, reason_of_loss, with_own_axes, with_own_verdicts
 from .result import Result, Stats
 from .values import plain_calls
@@ -39,6 +40,9 @@ class Results(Sequence[Result]):
     _structure: Structure | None
     stats: Stats  #: Of the whole job.
     _atol: Atol | None = None
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state, _records=with_head(state["_records"], _HEAD))
 
     def __len__(self) -> int:
         return len(self._records)

@@ -3,7 +3,7 @@
 import copy
 import math
 from collections import Counter
-from collections.abc import Hashable, Iterable, Mapping
+from collections.abc import Hashable, Iterable
 from dataclasses import replace
 from typing import Any
 
@@ -12,10 +12,12 @@ from numpy.typing import NDArray
 
 from .errors import Refused
 from .network import Labels, Network, Structure, as_doubles, as_network, is_from_quimb, is_tree
+from .options import may_keep_low_parts
 
 _MOST_SAMPLES = 2**24  # As in the engine.
 # An open index is a sweep if it lies on so many tensors, and on such a share of all.
 _LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE = 8, 1 / 4
+_SAFE_LOG2_SPAN = 600  # Of problems that share an exponent. The rest is for their low parts.
 # These speak of the network as a whole, and would mean something else for one sample.
 _OPTIONS_FOR_THE_WHOLE = ("environments", "gang_size", "max_width", "min_slices", "sliced_indices")
 
@@ -88,21 +90,43 @@ def problems_as_samples(network: Network) -> Network | None:
 
 
 def sweep_as_samples(
-    network: Network, options: Mapping[str, Any], *, may_be_norm: bool = True
+    network: Network,
+    options: dict[str, Any],
+    *,
+    may_be_norm: bool = True,
+    is_only_job: bool = False,
 ) -> Network:
     """As `problems_as_samples`, where that is sure to lose nothing; otherwise unchanged.
 
     Samples share no work. Nor do they get a norm's real form, symmetry sectors or rounded splits.
+    And they have no low parts. But if no second job can follow, problems that seem too far apart
+    for one exponent get their first 16 digits as samples, rather than an alarm.
     """
     holders = problem_indices(network.structure)
     least = max(_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE * len(network.arrays))
     if min(holders.values(), default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
+        return network
+    if may_keep_low_parts(network.structure, options) and not (
+        is_only_job and _log2_span(network, list(holders)) > _SAFE_LOG2_SPAN
+    ):
         return network
     for array, labels in zip(network.arrays, network.structure.inputs, strict=True):
         own_axes = [axis for axis, label in enumerate(labels) if label not in holders]
         if not _is_plain(array, own_axes, may_be_norm):
             return network
     return problems_as_samples(network) or network
+
+
+def _log2_span(network: Network, problems: list[Hashable]) -> float:
+    """Between the largest and the smallest problem, by the sizes of their tensors."""
+    total: Any = 0
+    for array, labels in zip(network.arrays, network.structure.inputs, strict=True):
+        if kept := [labels.index(label) for label in problems if label in labels]:
+            operands: list[Any] = [abs(array), list(map(labels.index, labels)), kept]
+            sizes = np.einsum(*operands)
+            shape = [network.structure.sizes[one] if one in labels else 1 for one in problems]
+            total = total + np.log2(np.where(sizes > 0, sizes, 1)).reshape(shape)
+    return float(np.ptp(total))
 
 
 def _is_plain(array: NDArray[Any], own_axes: list[int], may_be_norm: bool) -> bool:

@@ -28,6 +28,8 @@ def are_zeros_of_job(summary: dict[str, Any], sizes: NDArray[Any], failed: Mask)
     log2_error = summary["problems"]["log2_error_of_inexact"]
     if summary["inexact_cause"] != "cancellation" or log2_error is None:
         return False
+    if summary["problems"].get("one_is_no_zero"):
+        return False
     # What wide numbers have left with a few digits, doubles could not have told from zero.
     spare_bits = _FURTHER_BITS_OF_WIDE if summary.get("precision") == "wide" else 0
     log2_error += spare_bits

@@ -24,6 +24,7 @@ json problems_json(const Problems& problems, const JobStatus& job) {
           {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
           {"log2_error_of_inexact", problems.log2_error_of_inexact},
           {"log2_error_within_atol", problems.log2_error_within_atol.value_or(INFINITY)},
+          {"one_is_no_zero", problems.one_is_no_zero},
           {"error_of_others", problems.error_of_others}};
 }
 

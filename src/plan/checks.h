@@ -142,6 +142,7 @@ struct Problems {
   std::optional<double> largest_unlisted;
   std::optional<double> least_error_of_inexact;  // Over that problem's own largest element.
   std::optional<double> log2_error_within_atol;  // The worst of those that pass only by `atol`.
+  bool one_is_no_zero = false;  // Of the inexact ones. Only `precision="double"` looks for that.
 };
 
 // What a job of samples says of them together. Each has its own verdict in the result's file.

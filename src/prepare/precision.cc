@@ -54,8 +54,8 @@ void require_within(const PlanConstraints& constraints, const Plan& plan) {
 Submission in_its_precision(Network& network, Submission submission) {
   AccuracyGoal& goal = submission.accuracy;
   if (!submission.constraints.wide && goal.precision != Precision::kWide) {
-    // A plan in doubles keeps no trace of either.
-    goal.precision.reset();
+    // Rounded entries leave a few digits in place of a zero, and its check must not look for those.
+    if (may_have_rounded_entries(network, submission)) goal.precision.reset();
     network.doubles_only = false;
     return submission;
   }

@@ -6,13 +6,7 @@ from typing import Any
 import numpy as np
 
 from ..errors import Refused
-from ..network import (
-    Network,
-    as_doubles,
-    as_network,
-    factors_of_power_of_ten,
-    real_exponent,
-)
+from ..network import Network, as_doubles, as_network, with_exponent
 from ..symmetry.arrays import has_charges
 from ..symmetry.numbering import Numbering, refuse_basis
 from ..symmetry.states import SymmetricState
@@ -74,9 +68,7 @@ def network_of_amplitudes(state: Any, configurations: Any, basis: Any) -> Networ
     if sum(CONFIGURATION in labels for _, labels in tensors) < 2:  # Or they would be one problem.
         tensors.append((np.ones(len(table)), (CONFIGURATION,)))
     arrays, inputs = zip(*tensors, strict=True)
-    network = as_network(arrays, inputs, [CONFIGURATION])
-    network.factors.extend(factors_of_power_of_ten(real_exponent(state.exponent)))
-    return network
+    return with_exponent(as_network(arrays, inputs, [CONFIGURATION]), state.exponent)
 
 
 def _read_configurations(configurations: Any, dimensions: Mapping[Hashable, int]) -> Array:

@@ -16,7 +16,7 @@ import numpy as np
 
 from .doubles import shifted
 from .entries import EXP2_LIMIT, Doubts, Entries, Failure, log2_of, normalised, quiet
-from .rule import allowed, inexact, is_of_atol, with_poles
+from .rule import allowed, allowed_after, inexact, is_of_atol, with_poles
 
 # Relative. It covers one operation on complex doubles, a division included.
 _LOG2_ROUNDING = math.log2(8 * 2.0**-53)
@@ -174,14 +174,16 @@ def _outcome(
     errors = np.logaddexp2(errors, log2_of(mantissa) + _LOG2_ROUNDING)
     operands, doubts = [one for one, _ in sources], None
     if failure := _failure(operands):
+        allowance = None
+        if _has_allowances(operands):
+            each = (allowed_after(one, gain + exp2 - one.exp2) for one, gain in sources)
+            allowance = np.asarray(functools.reduce(join, each))
         doubts = Doubts(
             _grown([(_doubts(one), gain) for one, gain in sources]),
             np.asarray(np.fmax(terms(), -math.inf)),
             _zeros_among(operands, np.shape(mantissa)),
             failure,
-            np.asarray(functools.reduce(join, map(allowed, operands)))
-            if _has_allowances(operands)
-            else None,
+            allowance,
         )
     return normalised(mantissa, exp2, errors, doubts)
 

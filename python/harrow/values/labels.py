@@ -22,6 +22,22 @@ def axis_of(labels: Labels | None, label: Hashable) -> int:
     return labels.index(label)
 
 
+def transposed(labels: Labels | None, given: Labels) -> Labels:
+    """The labels after `transpose(*given)`. Raises ValueError if numpy would give another order."""
+    axes, count = [axis_of(labels, label) for label in given], len(given)
+    numbers = {number: number % count for number in range(-count, count)}
+    if not set(given) <= numbers.keys():
+        return given
+    positions = [numbers[label] for label in given]  # type: ignore[index]
+    if positions != axes and sorted(positions) == sorted(axes):
+        raise ValueError(
+            f"the numbers {given} may be labels or positions, since the labels are {labels}; "
+            f"write `np.transpose(result, {axes})` for labels, or "
+            f"`np.transpose(result, {positions})` for positions"
+        )
+    return NumberedLabels(given)
+
+
 def matched(ours: Labels | None, theirs: Labels | None) -> tuple[Labels, bool]:
     """The labels of what two results give, and whether the second needs our order of axes."""
     labels, must_turn = ours or theirs or (), False

@@ -1,14 +1,16 @@
 """All the digits of a result in wide arithmetic, of which its mantissa holds only the first 16."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from fractions import Fraction
+from numbers import Rational
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from .entries import Selection
+from .entries import Entries, Logs, Selection, log2_of, quiet
 
 
 @dataclass(frozen=True, eq=False)
@@ -18,43 +20,63 @@ class LowParts:
     high: NDArray[Any]
     low: NDArray[Any]
     exp2: int
-    log2_error: float  # Of that, absolute.
+    log2_error: Logs | float  # Of that, absolute. It is broadcast, so each problem has its own.
     error_estimate: float | None = None  # As the job has stated it, of its whole result.
 
     def taken(self, select: Selection) -> "LowParts":
+        errors = np.asarray(select(np.broadcast_to(self.log2_error, self.high.shape)))
         high, low = np.asarray(select(self.high)), np.asarray(select(self.low))
+        return LowParts(high, low, self.exp2, errors)
+
+    def part(self, take: Callable[[Any], Any]) -> "LowParts":
+        """For what rounds nothing, such as the real part."""
+        high, low = np.asarray(take(self.high)), np.asarray(take(self.low))
         return replace(self, high=high, low=low, error_estimate=None)
 
-    def without_ties(self, other: Any, signs: Any) -> Any:
+    @quiet
+    def has_imaginary_part(self, log2_least: float = -math.inf) -> bool:
+        """Whether any is beyond its error, and beyond that size."""
+        sizes = log2_of(self.high.imag) + self.exp2
+        return bool(np.any(sizes > np.maximum(self.log2_error, log2_least)))
+
+    @quiet
+    def signs_against(self, other: Any, signs: Any, difference: Entries) -> Any:
         """The signs of its differences from low parts, whole numbers or fractions.
 
-        Where the doubles tie, the low parts decide, unless they differ by no more than their error.
+        `signs` and `difference` are those of the doubles. Where that is within its error, all the
+        digits decide, and numbers that differ by no more than their errors are equal.
         """
-        log2_error = self.log2_error
+        log2_errors = self.log2_error
         if isinstance(other, LowParts):
-            log2_error = max(log2_error, other.log2_error) + 1
-        elif (other := np.asarray(other)).dtype.kind not in "iuO":
+            log2_errors = np.logaddexp2(log2_errors, other.log2_error)
+        elif (other := np.asarray(other)).dtype.kind not in "biuO":
             return signs
 
         def decided(part: Any) -> Any:
             found = np.array(part(signs))
-            tied = (found == 0) & (part(self.high) != 0)
+            is_close = log2_of(part(difference.mantissa)) <= difference.log2_errors
 
-            def at_ties(array: Any) -> Any:
-                return np.broadcast_to(part(array), tied.shape)[tied]
+            def close(array: Any) -> Any:
+                return np.broadcast_to(array, found.shape)[is_close]
 
             def exactly(one: LowParts) -> Any:
-                return fractions_of(at_ties(one.high), at_ties(one.low), one.exp2)
+                return fractions_of(close(part(one.high)), close(part(one.low)), one.exp2)
 
-            theirs = exactly(other) if isinstance(other, LowParts) else at_ties(other).tolist()
-            found[tied] = [
-                _sign_beyond(ours - one, log2_error) if isinstance(one, int | Fraction) else 0
-                for ours, one in zip(exactly(self), theirs, strict=True)
+            if isinstance(other, LowParts):
+                theirs = exactly(other)
+            else:  # A float among objects is compared as a double.
+                exact = (
+                    one if isinstance(one, Rational) else None for one in close(other).tolist()
+                )
+                theirs = [one if part is np.real else one and 0 for one in exact]
+            rows = zip(exactly(self), theirs, close(log2_errors), close(found), strict=True)
+            found[is_close] = [
+                sign if one is None else _sign_beyond(ours - one, log2_error)
+                for ours, one, log2_error, sign in rows
             ]
             return found
 
-        imag = decided(np.imag) if isinstance(other, LowParts) else signs.imag
-        return np.asarray(decided(np.real) + 1j * imag)
+        return np.asarray(decided(np.real) + 1j * decided(np.imag))
 
 
 def _sign_beyond(difference: Fraction, log2_error: float) -> int:

@@ -191,7 +191,7 @@ class Numbers:
             raise ValueError(f'`part` must be "real" or "imag", not {part!r:.60}')
         self._released(with_zeros=True)
         if part is None:
-            self._require_real()
+            self._require_real_digits()
         take: Callable[[Any], Any] = np.imag if part == "imag" else np.real
         if wide := self._low_parts:
             return fractions_of(take(wide.high), take(wide.low), wide.exp2)
@@ -245,7 +245,16 @@ class Numbers:
                 sizes = own.log2_sizes().max(initial=-math.inf) - own.exp2
             noise = np.maximum(own.log2_errors, sizes + math.log2(LARGEST_HIDDEN_PART))
             if np.any(log2_of(own.mantissa.imag) > noise):
-                raise TypeError(f"{self} is not real; take its `.real`, or use complex() or abs()")
+                raise self._not_real()
+
+    def _require_real_digits(self, log2_least: float = -math.inf) -> None:
+        """Likewise, where all digits count. An imaginary part below that size is harmless."""
+        self._require_real()
+        if self._low_parts and self._low_parts.has_imaginary_part(log2_least):
+            raise self._not_real()
+
+    def _not_real(self) -> TypeError:
+        return TypeError(f"{self} is not real; take its `.real`, or use complex() or abs()")
 
     # Plain numbers and text.
 
@@ -287,7 +296,9 @@ class Numbers:
         """As a float or a fraction, with log2 of its error."""
         number = float(self)
         if self._low_parts:
-            return np.asarray(self.as_fraction()).item(), self._low_parts.log2_error
+            self._require_real_digits(log2_least=-1)
+            log2_error = float(np.max(self._low_parts.log2_error))
+            return np.asarray(self.as_fraction("real")).item(), log2_error
         return number, self._log2_error
 
     def _with_last_unit(self) -> Any:
@@ -309,6 +320,8 @@ class Numbers:
         return nearest if abs(float(number - nearest)) <= 2 ** min(log2_error, 0) else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
+        if copy is False:
+            raise ValueError("a result does not change, so it gives its numbers only as a copy")
         return np.asarray(self.value, dtype=dtype)
 
     def __repr__(self) -> str:

@@ -102,7 +102,10 @@ def call(function: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> 
         with np.errstate(over="call", under="call", call=lambda kind, _: mishaps.append(kind)):
             return function(*given, **named), bool(mishaps)
 
-    outcome, has_mishap = run(lambda value: value)
+    # numpy then refuses to write into what is only a copy. But a view of that is the caller's own.
+    outcome, has_mishap = run(_read_only)
+    if any(isinstance(one, np.ndarray) and not one.flags.writeable for one in _leaves(outcome)):
+        outcome, has_mishap = run(lambda value: value)
     if not isinstance(outcome, np.ndarray | np.generic) or outcome.dtype.kind not in "fc":
         return outcome
     is_product = function in _PRODUCTS or function is np.linalg.norm  # BLAS may report nothing.
@@ -123,6 +126,13 @@ def call(function: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> 
     if is_lost or not np.isfinite(outcome).all():
         raise OverflowError("the outcome is beyond the range of a float; use operators instead")
     return outcome
+
+
+def _read_only(value: Any) -> Any:
+    if isinstance(value, np.ndarray):
+        value = value.view()
+        value.flags.writeable = False
+    return value
 
 
 def _plain(one: Any) -> Any:

@@ -7,7 +7,8 @@ error, and what an `atol` allows. No inexact entry leaves by itself. An error wi
 doubt too: that of a quotient or a logarithm whose divisor or argument may be zero.
 
 An `atol` is absolute. A factor enlarges a doubt but never its allowance, and each term of a sum
-brings its own. Only a quotient by a result has another unit: see `as_ratio`.
+brings its own. A small factor shrinks both: see `allowed_after`. Only a quotient by a result has
+another unit: see `as_ratio`.
 
 A batch's zeros, such as forbidden amplitudes, are inexact too. They leave only along with their
 batch, and only while they are within the tolerance of its largest sound entry.
@@ -97,6 +98,17 @@ def allowed(a: Entries) -> Logs:
 
 
 @quiet
+def allowed_after(a: Entries, log2_factor: Logs) -> Logs:
+    """Of a multiple. After `z / 1e30`, an `atol` of 1e18 would otherwise excuse any later weight.
+
+    It does not shrink below the tolerance, which an ordinary number may have as an absolute error.
+    """
+    before = allowed(a)
+    least = np.minimum(before, a.doubts.failure.log2_tolerance if a.doubts else -math.inf)
+    return np.asarray(np.maximum(before + np.fmin(log2_factor, 0), least))
+
+
+@quiet
 def with_atol(a: Entries, atol: Atol, log2_scales: Logs) -> Entries:
     """A job's entries, with a doubt and its allowance for those that have passed only by `atol`.
 
@@ -125,15 +137,14 @@ def with_atol(a: Entries, atol: Atol, log2_scales: Logs) -> Entries:
 
 
 @quiet
-def as_ratio(quotient: Entries, divisor: Entries) -> Entries:
+def as_ratio(quotient: Entries) -> Entries:
     """For a quotient by a result, such as `z / norm` after `atol=1e-12 * norm`.
 
     The `atol` had the unit of `z`. A ratio has none, so the tolerance serves as its absolute error.
     """
     if not (doubts := quotient.doubts) or (before := doubts.log2_allowed) is None:
         return quotient
-    after = np.maximum(before - np.maximum(divisor.log2_sizes(), 0), doubts.failure.log2_tolerance)
-    after = np.where(before > -math.inf, after, before)
+    after = np.where(before > -math.inf, np.maximum(before, doubts.failure.log2_tolerance), before)
     return replace(quotient, doubts=replace(doubts, log2_allowed=after))
 
 

@@ -57,7 +57,8 @@ def array_text(
 def _entry_text(entry: Entries, wide: LowParts | None, spec: str) -> str:
     """Leaves out a real or imaginary part that is only the other's rounding error."""
     number, exp2 = complex(entry.mantissa), int(entry.exp2)
-    noise = min(abs(number) * LARGEST_HIDDEN_PART, 2 ** min(float(entry.log2_errors), 0))
+    log2_error = float(wide.log2_error - exp2 if wide else entry.log2_errors)
+    noise = min(abs(number) * LARGEST_HIDDEN_PART, 2 ** min(log2_error, 0))
     if not math.isfinite(abs(number)):
         noise = 0
     parts = number.real, number.imag

@@ -31,6 +31,21 @@ double log2_of_root(long double square) {
   return (std::log2(mantissa) + exponent) / 2;
 }
 
+// Whether some of so many failed problems is no zero. The checks of the best one differ from it by
+// `least_ratio` of itself, which those of a zero do with a chance of 0.5 * ratio^checks.
+bool is_beyond_luck(std::uint64_t problems, double least_ratio, std::size_t checks) {
+  return 0.5 * static_cast<double>(problems) * std::pow(least_ratio, checks) < kChanceOfLuckyZeros;
+}
+
+std::optional<NextRun> next_perturbed_run(const Checks& checks, const Evidence& evidence) {
+  if (std::ranges::count(checks.runs, Rounding::kShifted) > 0) return std::nullopt;
+  for (std::uint32_t run = 0; run < checks.runs.size(); ++run) {
+    if (checks.runs[run] == Rounding::kPerturbed && std::ranges::count(evidence.runs, run) == 0)
+      return NextRun{run};
+  }
+  return std::nullopt;
+}
+
 // Of each `stretch` of consecutive elements, which lie in one problem. Few of them need a
 // logarithm.
 class RunningMaximum {
@@ -130,6 +145,7 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
   };
   Evidence evidence = of_whole;
   Problems found{.axes = checks_.problem_axes};
+  double least_ratio = INFINITY, log2_largest_inexact = -INFINITY;
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);
     const double size =
@@ -167,11 +183,24 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
       const double above = std::exp2(static_cast<double>(own.log2_largest) + 1);
       found.largest_unlisted = std::max(found.largest_unlisted.value_or(0), above);
     }
+    if (!evidence.distances.empty())
+      least_ratio = std::min(least_ratio, evidence.distances.front() / evidence.largest);
+    log2_largest_inexact = std::max<double>(log2_largest_inexact, own.log2_largest);
     found.cause = std::max(found.cause, accuracy.inexactness);
     found.error_of_inexact = std::max(found.error_of_inexact, accuracy.error_estimate);
     found.least_error_of_inexact =
         std::min(found.least_error_of_inexact.value_or(INFINITY), accuracy.error_estimate);
     found.log2_error_of_inexact = std::max(found.log2_error_of_inexact, accuracy.log2_error);
+  }
+  // Faint problems may leave with their batch, as its zeros. If wide numbers are not to tell them
+  // from a small value, one more check may.
+  if (checks_.goal.precision == Precision::kDouble && found.cause == Inexactness::kCancellation &&
+      power(log2_largest_inexact) <= checks_.goal.tolerance * of_whole.largest) {
+    const std::size_t made = of_whole.distances.size();
+    found.one_is_no_zero = is_beyond_luck(found.inexact, least_ratio, made);
+    if (!found.one_is_no_zero && is_beyond_luck(found.inexact, least_ratio, made + 1)) {
+      if (const std::optional<NextRun> next = next_perturbed_run(checks_, of_whole)) return *next;
+    }
   }
   whole.problems = std::move(found);
   return whole;

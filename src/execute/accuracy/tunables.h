@@ -59,6 +59,9 @@ inline constexpr std::uint64_t kMostRepeatedMultiplyAdds = 1 << 16;
 // again.
 inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
+// The chance that a batch's zeros seem to have digits, since their checks agree with them by luck.
+inline constexpr double kChanceOfLuckyZeros = 0x1p-13;
+
 // A job's record names so many of its inexact problems. If there are more, clients doubt all that
 // follow the last one named.
 inline constexpr std::size_t kMostListedProblems = 2048;

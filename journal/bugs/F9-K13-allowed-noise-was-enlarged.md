@@ -1,0 +1,56 @@
+# K13. Noise that was allowed once was enlarged later
+
+Found by independent tests of the clients and of changes of plan. Some of it was known, and some of that remains.
+
+## An allowance that outlived its unit: fixed
+
+With a norm of 1e30 and `atol=1e18`, `z / norm.value` kept the allowance of 1e18. A weight of 1e20 on a zero then gave 23310.6 for 1.
+
+An allowance never grew, but it shrank only in a quotient by a result. Now it shrinks with every factor below 1, down to the tolerance, and still never grows.
+Letting it grow back to the `atol` would be no cure, since `z / 1e30 * 1e20` is then just `z * 1e-10`.
+The cost: `z / 1000 * 1000` raises for a zero whose error is above both 1e-10 and a thousandth of its `atol`.
+
+## A small problem among zeros: mostly fixed
+
+With `precision="double"`, a problem of 1e-16 passed as one of its batch's zeros, though doubles gave up to seven of its digits ([N1628](N1628-a-zero-excused-an-inexact-problem.md)). Of n zeros, one agrees with its check to 1/n by luck, so one check cannot show more.
+
+If one more check would settle that, the engine now makes it, and says that `one_is_no_zero`. The table has how often a problem passed, by how much of its terms was left:
+
+| zeros | | 1e-9 | 1e-10 | 1e-11 | 1e-12 | 1e-13 | 1e-14 |
+|---|---|---|---|---|---|---|---|
+| 3 | before, of 100 | 0 | 2 | 19 | 76 | 96 | 100 |
+| 3 | after | 0 | 0 | 0 | 0 | 14 | 72 |
+| 4,000 | before, of 8 | 6 | 8 | 8 | 8 | 8 | 8 |
+| 4,000 | after | 0 | 0 | 0 | 3 | 8 | 8 |
+
+Of 1,330 batches of 3, 100 and 4,000 true zeros, none raised, and they took 2.004, 2.03 and 2.1 runs on average.
+Other jobs do not look. By default wide arithmetic finds such a value. And where Harrow has rounded the gates, a forbidden amplitude truly has two or three digits ([N1622](N1622-forbidden-amplitudes-of-a-transpiled-circuit.md)), so looking would bring alarms to ordinary circuits.
+
+**The rest has no cure in doubles.** A value below the rounding of its terms gives the same runs as a zero. Whatever withholds it withholds every batch with a zero. It is within the tolerance of its batch's largest, and raises when it is taken out.
+
+## A weighted sum of a forbidden entry: no bug
+
+A report had -3.26e-15 for 7e-19. Its entry was a sum of rounded cosines, which for those doubles is exactly -3.2566542e-15. Wide arithmetic had found that to ten digits, and the manual promises it.
+Against exact fractions each such sum is right or raises, also with true zeros, and also in doubles.
+
+## `np.dot([p, q], w)`: no fix is possible
+
+An object that logs every attribute and call was given to numpy 2.4. It saw the same for `np.asarray(p)`, `[p] @ w`, `w * [p]` and `np.einsum("ij,j", [p], w)`: two lookups, and one `__array__(None, None)`.
+`np.dot` asks a second time with a type, as `np.asarray(p, float)` does. Neither `__array_function__` nor `__array_ufunc__` is called. So a result must answer them all alike:
+
+| answer | why not |
+|---|---|
+| Raise. | It stops every plot and `np.testing` of a batch with a forbidden amplitude. |
+| Give an array of results, so that their own arithmetic runs. | `np.asarray(p)` then has no numeric type. |
+| Give the zeros as 0. | A true 3e-17 times 1e20 is as wrong as 0 as it is as noise. |
+| Look for a list that holds the result. | Results are kept in lists for every other reason too. |
+
+## A small entry of one tensor: no fix without new alarms
+
+`float((t * [1, 1e20]).sum())` gives the noise of `t[1]`, and only `error_estimate` shows it. But `float(t[1])` must work, as for a forbidden entry of a density matrix, and so must any multiple of a number that works, or `rho / rho.trace()` and every change of units could raise.
+The sum is such a multiple, plus a sound term. Treating the entry as if it had passed by an `atol` of 1e-10 of the largest would stop it, and equally `1e4 * rho` for a `rho` with an error of 1e-13.
+A user who wants that alarm gets it by making the entries problems.
+
+## Test
+
+`tests/test_allowed_noise.py`, whose two expected failures show what remains, and `test_a_list_of_batches_gives_no_product_that_enlarges_their_zeros`.

@@ -1,0 +1,40 @@
+# K9. The amplitude that closes `evolve` was shown as its answer
+
+Found by an independent test of the clients.
+
+## How it showed
+
+The status page gave a number as the answer of a job of `evolve`, which was none of its means. The Python client of format 8 gave the same number, and for `echo` the last reading alone.
+
+## Cause
+
+A sweep is stored like a value with environments, with its last reading in the value's place. Nothing said which of the two a result was, and `number` was always that first output.
+
+## Fix
+
+A job's record has the kind of its outputs, and its result's JSON states it. `number` is given only for a value, with or without environments, and never for a part. For a job of an older release that has several outputs the kind is unknown, so it has no `number` either.
+
+A submission from the Python client of format 8 or before is refused, with the advice to upgrade. Its jobs had been kept in doubles; those that are stored still are.
+
+## What cannot be fixed
+
+That client still misreads a sweep that it only picks up. The bug's report assumed that nodes recognise it, but only its submissions differ from those of format 9's client, which must keep working.
+Both were recorded while they connected, found a job by name and fetched it: the six requests were equal in every header and in their order, but for the random id.
+
+So only a reply could tell them apart, and these were considered:
+
+| reply | why not |
+|---|---|
+| Call every sweep `inexact`, for that agent. Format 8 then raises, and format 9's `result()` does not look. | Format 9's `wait().inexact` reads the same field of the same request, and would be wrong for every sweep. |
+| Leave a field out of the list of nodes, which only format 8 reads. | It gives a bare `KeyError`, and breaks the API. |
+| Serve a sweep in the form of eigenvalues, whose first output lists them all. | It cannot give means, and is code only for an old client. |
+
+Every request now has the agent `harrow-python/10`, so the next release can tell.
+
+## Test
+
+`test_a_result_says_its_kind_and_has_no_number_but_its_answer`, `test_no_number_is_shown_that_is_not_the_answer` and `test_a_python_client_of_format_8_is_told_to_upgrade`.
+
+## Cost
+
+Users of the older clients must upgrade.
