@@ -399,7 +399,7 @@ paths:
       summary: What this node has lately spent its time on (operations.md).
       responses:
         "200":
-          description: Its last 1,024 stints. Between them it had no job.
+          description: Its last 1,024 stints, between which it had no job. A user gets only those of their own jobs.
           content:
             application/json:
               schema:
