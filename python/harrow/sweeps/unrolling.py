@@ -97,9 +97,12 @@ def read_sweep(sweep: Sweep, options: dict[str, Any]) -> Result:
     if sweep.readings:
         return contract(sweep.network, readings=sweep.readings, **options)
     # The job has the axis too, for whoever picks it up.
-    *arrays, last = sweep.network.arrays
-    *inputs, labels = sweep.network.structure.inputs
-    network = as_network([*arrays, last[None]], [*inputs, ("reading", *labels)], ["reading"])
+    arrays, inputs = list(sweep.network.arrays), list(sweep.network.structure.inputs)
+    if options.get("optimize") is None and options.get("path") is None:
+        arrays.append(np.ones(()))  # On one of a norm's own tensors it would hide the conjugate.
+        inputs.append(())
+    arrays[-1], inputs[-1] = arrays[-1][None], ("reading", *inputs[-1])
+    network = as_network(arrays, inputs, ["reading"])
     result = contract(in_doubles_only(network), **options)
     return of_problems(result._entries(), result.assurance, None)._with(
         stats=result.stats, _atol=result._atol
