@@ -127,6 +127,9 @@ struct Capture {
   std::string trouble;      // Why it is not saved, unless that was another member's doing.
   double steps_within = 0;  // Beyond `step`: an unfinished operation's, counted in proportion.
 
+  // At a place that the plan has not marked, such a capture does not count as unwritten.
+  bool found_no_room() const { return unwritten || (sections.empty() && !trouble.empty()); }
+
   bool saved() const {
     const auto lost = [](const CapturePlacement& section) { return section.holders.empty(); };
     return !sections.empty() && std::ranges::none_of(sections, lost);
@@ -193,8 +196,16 @@ struct LinkTest {
   std::vector<LinkTime> links;
 };
 
+// Whether a member's work would be saved if its gang were told to stop, and were left alone.
+enum class Saving {
+  kUnable,    // It is still forming, or reading its checkpoint. Format 9 says nothing else.
+  kReady,     // It would try once the block in hand is finished.
+  kUnderWay,  // It is taking or sending a capture.
+};
+
 struct Report {
   static constexpr char kName[] = "report";
+  static constexpr std::size_t kFirstFields = 21;
   using Reply = Order;
 
   JobId job;
@@ -219,6 +230,7 @@ struct Report {
   double overrun = 0;    // Of the piece of work in hand: see base/hang_detection/symptoms.h.
   bool leaving = false;  // Its node is about to stop.
   std::optional<Bytes> bytes_restored;  // So far, while it reads its checkpoint.
+  Saving saving = Saving::kUnable;
 };
 
 }  // namespace harrow::schedule

@@ -58,10 +58,18 @@ inline constexpr std::size_t kJobsPerRound = 256;
 // How often a voter looks whether the allocator's role is vacant, and the allocator reconsiders.
 inline constexpr Seconds kCampaignInterval{0.5};
 
-// A recalled gang has this long to save its work and stop, if a job that is resuming waits for its
-// nodes. With the time to notice that job's failure, it leaves half of the 60 s for a restore. For
-// any other job it also has the time that a checkpoint should take.
+// A recalled gang has at least this long to save its work and stop, if a job that is resuming waits
+// for its nodes, and for any other job also the time that a checkpoint should take. After that it
+// is stopped unless its save advances.
 inline constexpr Seconds kRecallLimit = kResumePatience / 2;
+// From the allocator's word that a gang must stop, until another job has a gang on its nodes.
+inline constexpr Seconds kTimeToHandOver{3};
+
+// So many queued jobs may have coordinators at once: one for each node, within these limits. A turn
+// lasts this long, and then for as long as its job waits for a planner.
+inline constexpr std::size_t kFewestTurns = 4;
+inline constexpr std::size_t kMostTurns = 64;
+inline constexpr Seconds kTurnToAsk{35};
 
 // --- Submissions: see allocator/submission_queue.h
 
@@ -315,6 +323,7 @@ static_assert(kWindDownLimit < kSilenceLimit, "nor does the wait for its last ga
 static_assert(kSilenceLimit < kStallLimit, "a silent member is named before its gang stalls");
 static_assert(2 * kSignOfLifeInterval < kLedgerStallLimit / 2, "one lost commit deposes nobody");
 static_assert(kLinkTestLimit + kLinkTestInterval < kLongestWaitForOne, "links are tested first");
+static_assert(kPatienceForLostNodes + kPatienceForNewNodes < kTurnToAsk, "a job asks in its turn");
 static_assert(kRunningTimePerRestart > 1, "a job that is preempted again and again gets on");
 
 }  // namespace harrow::schedule

@@ -54,6 +54,10 @@ Report Mailbox::outgoing() {
   // Large messages that share a slow link may all take longer than a stalled gang is given.
   const Clock::time_point since = std::max(waiting_since_.load(), heard_a_peer_at_);
   report_.waiting = since < now ? Seconds(now - since) : Seconds{};
+  const bool computes = report_.headway && !report_.bytes_restored;
+  report_.saving = capturing_ && !report_.capture ? Saving::kUnderWay
+                   : computes                     ? Saving::kReady
+                                                  : Saving::kUnable;
   return report_;
 }
 

@@ -171,8 +171,7 @@ Supervisor::Wish MemberSupervisor::checkpoint_wish(const Position& position) {
 
 Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& position) {
   if (older_members_could_damage(plan_, position, active_format())) return Wish::kBusy;
-  const bool oversized = position.within.begun() && !is_small_enough(position);
-  place_ = oversized ? Place::kOversized : Place::kUnmarked;
+  place_ = is_small_enough(position) ? Place::kUnmarked : Place::kOversized;
   const Wish wish = wish_by_the_clock(position);
   if (wish != Wish::kDue) return wish;
   const bool overdue =
@@ -182,7 +181,12 @@ Supervisor::Wish MemberSupervisor::overdue_checkpoint_wish(const Position& posit
 
 // As long as a checkpoint there would take. A stage's traffic is then small beside its work.
 Seconds MemberSupervisor::least_stage_time(const Position& position) {
-  return Seconds{bytes_to_save(position, true) / (kAssumedCheckpointRate * setup_.members.size())};
+  return time_to_save(position, true);
+}
+
+Seconds MemberSupervisor::time_to_save(const Position& position, bool within) {
+  return Seconds{bytes_to_save(position, within) /
+                 (kAssumedCheckpointRate * setup_.members.size())};
 }
 
 // At most, before the operation at `position` or else within it.
@@ -204,11 +208,15 @@ bool MemberSupervisor::is_small_enough(const Position& position) {
          std::max(plan_.prediction.checkpoint_bytes, plan_.min_nodes * kQuickRestoreBytes);
 }
 
-// One operation may take hours. A larger checkpoint is taken once it would be read
-// back sooner than the unsaved work would be done again.
+// One operation may take hours. A larger checkpoint is taken once it would be read back sooner than
+// the unsaved work would be done again. A gang that is waited for to stop tries every place in this
+// way, which is what Saving::kReady promises.
 bool MemberSupervisor::is_worth_saving(const Position& position) {
-  if (!position.within.begun()) return unmarked_places_fit_ && is_small_enough(position);
-  return place_ != Place::kOversized || Clock::now() - saved_at_ >= least_stage_time(position);
+  const bool within = position.within.begun();
+  const bool must_stop = mailbox_.in_haste() && mailbox_.checkpoint_interval() == Seconds{0};
+  if (place_ == Place::kOversized)
+    return (within || must_stop) && Clock::now() - saved_at_ >= time_to_save(position, within);
+  return within || must_stop || unmarked_places_fit_ || !mailbox_.without_disk().empty();
 }
 
 // Rank 0 alone keeps the time, but any member can put a save off.
@@ -340,6 +348,14 @@ std::vector<File> MemberSupervisor::capture_files(std::span<const Bytes> section
   return may ? files_without_room(section_sizes) : std::vector<File>{};
 }
 
+bool MemberSupervisor::lacks_planned_room() const try {
+  parts_.disk.prove_room(shard_bytes(std::max<Bytes>(plan_.prediction.checkpoint_bytes, 1 * MiB)),
+                         1);
+  return false;
+} catch (const Unavailable&) {
+  return true;
+}
+
 // They have their sizes, but no name and no blocks.
 std::vector<File> MemberSupervisor::files_without_room(std::span<const Bytes> section_sizes) try {
   std::vector<File> files;
@@ -362,9 +378,11 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
     if (is_narrow(position)) narrow_saved_at_ = saved_at_;
     last_saved_bytes_ = bytes_to_save(position, position.within.begun());
   }
-  // The disks were only ever meant to hold those of the marked places, so no member is to blame.
-  const bool unplanned = !image && place_ != Place::kMarked;
-  if (unplanned && !position.within.begun()) unmarked_places_fit_ = false;
+  // The disks were only ever meant to hold those of the marked places. So whether this one is full
+  // shows only beside the others, unless the gang has no others.
+  const bool unplanned =
+      !image && place_ != Place::kMarked && (setup_.members.size() > 1 || !lacks_planned_room());
+  if (place_ == Place::kUnmarked && !position.within.begun()) unmarked_places_fit_ = !unplanned;
   Capture capture{.number = ++captures_,
                   .task = task_,
                   .position = position,

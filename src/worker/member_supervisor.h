@@ -66,6 +66,8 @@ class MemberSupervisor : public Supervisor {
   double bytes_to_save(const Position& position, bool within);
   bool is_small_enough(const Position& position);
   bool is_worth_saving(const Position& position);
+  Seconds time_to_save(const Position& position, bool within);
+  bool lacks_planned_room() const;
   Bytes room_wanted(Bytes shards) const;
   void protect(Capture capture, std::unique_ptr<CaptureImage> image,
                std::shared_ptr<SavingTurn> saving, Clock::time_point began,
@@ -109,7 +111,7 @@ class MemberSupervisor : public Supervisor {
   bool skipped_ = false;  // The last checkpoint that was due.
   // For checkpoints at places that the plan has not marked.
   Seconds patience_ = kLeastPatienceForAPlace;
-  // kOversized is within an operation, where more is live than is_small_enough() allows.
+  // kOversized is where more is live than is_small_enough() allows.
   enum class Place { kMarked, kUnmarked, kOversized };
   Place place_ = Place::kMarked;        // The last that it was asked about.
   bool unmarked_places_fit_ = true;     // Those between operations, as far as it has tried.

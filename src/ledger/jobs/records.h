@@ -350,6 +350,7 @@ struct Demand {
   std::optional<WallTime> saved_in_stint;  // The Loan::running_since of a trial that saved work.
   bool lacks_input = false;  // It rests because no live holder has its network, or its plan.
   bool restoring = false;    // A gang that replaces a broken one has yet to compute anything.
+  bool awaits_plan = false;  // It rests because it has stopped for another plan.
 
   bool operator==(const Demand&) const = default;
 };
@@ -379,7 +380,12 @@ struct Borrowed {
 };
 
 // Whether a job was stopped for another. Any value but kNone means that it was.
-enum class Yield { kNone, kPreempted };
+enum class Yield {
+  kNone,
+  kPreempted,
+  kForAMissingNode,  // That job had lost one to a failure, a drain or planning.
+  kForDisk,          // That job had its room on the disks back: see allocator/sum_shares.h.
+};
 
 // Who is waiting for a job's recalled nodes, which decides how long their gangs may take to stop.
 enum class Haste { kNobody, kWaitingJob, kStruckJob };
@@ -417,6 +423,12 @@ struct Loan {
   // It waits for the disk room of a job that is held up, so its turn may never come.
   bool behind_held_up_job = false;
   ClusterSize offer;  // If a plan for that might serve the job better: see allocator/offers.h.
+  // With kStruckJob: that job would not resume in time if it waited any longer for a save.
+  bool waiter_is_out_of_time = false;
+  // Of a job that has not begun: since when it has had this offer, and when its last turn at having
+  // a coordinator began. See allocator/coordinator_places.h.
+  std::optional<WallTime> offered_at;
+  WallTime turn_at{};
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

@@ -1,5 +1,6 @@
 #include "schedule/allocator/admission.h"
 
+#include <map>
 #include <ranges>
 
 #include "plan/tunables.h"
@@ -71,7 +72,7 @@ void preempt(Applicant& holder, Applicant& waiting) {
     waiting.loan.preempted_by.reset();  // Or each could stand before the other.
   holder.recall_down_to(0);
   holder.note_stop();
-  holder.loan.yield = Yield::kPreempted;
+  holder.loan.yield = waiting.interrupted() ? Yield::kForAMissingNode : Yield::kPreempted;
   holder.loan.preempted_by = *waiting.id;
   holder.loan.on_trial &= holder.loan.could_leave_suspects;  // They may yet fail it as it saves.
 }
@@ -86,6 +87,7 @@ class Admission {
       job.target = 0;
       job.takes_suspects = Suspects::kNone;
       if (job.running()) seat(job, needed_nodes(job));
+      if (awaits_a_missing_node(job)) paused_for_a_node_.push_back(&job);
     }
     for (Applicant& job : jobs_) {
       if (!job.running() && !consider(job)) return false;
@@ -172,6 +174,7 @@ class Admission {
     const Seconds wait = reserve(job, room, &Seat::time_left).starts_in;
     // A node that is wanted for a drain or for planning may soon be back, or be replaced.
     const bool late = job.now > job.due || (wait > job.due - job.now && !job.only_displaced());
+    if (late && job.interrupted() && shrink_others_for(job, room)) return false;
     const bool may_start = may_backfill(job) && !lacks_processors(job);
     Seats yielding;
     for (const Seat& one : seats_) {
@@ -195,6 +198,33 @@ class Admission {
       return std::min(predicted, safe_for(*one.job, job));
     }));
     return true;
+  }
+
+  // A missing node should cost one node, and pause no job. So jobs give up nodes that they only
+  // wish for, if those are enough, beginning with the job that has most of them.
+  bool shrink_others_for(const Applicant& job, GangCapacity room) const {
+    const auto spare = [](const Seat* one) {
+      const Applicant& its = *one->job;
+      return its.need() - std::min(its.need(), std::max<std::size_t>(its.entry->shape.min_nodes,
+                                                                     its.enough_nodes));
+    };
+    Seats givers;
+    for (const Seat& one : seats_) {
+      if (one.job->running() && one.job->needs_gang() && !one.job->recovering())
+        givers.push_back(&one);
+    }
+    sort_by_key(givers, std::greater(), spare);
+    std::map<Applicant*, std::size_t> given;
+    for (const Seat* one : givers) {
+      for (const LiveNode* node : one->nodes | std::views::reverse | std::views::take(spare(one))) {
+        ++given[one->job];
+        if (pool_.suits(job, *node)) room.add(node->profile.memory_cap);
+        if (!serves(room, job)) continue;
+        for (const auto& [giver, nodes] : given) giver->wish -= nodes;
+        return true;
+      }
+    }
+    return false;
   }
 
   // Stops as few of `seats` as give the job room, or none.
@@ -243,9 +273,37 @@ class Admission {
 
   bool may_backfill(const Applicant& job) const {
     if (job.interrupted() || job.long_preempted()) return true;
+    if (would_keep_a_paused_job_out(job)) return false;
     return std::ranges::all_of(reservations_, [&](const Reservation& one) {
       return one.is_after(job) || job.need() <= one.nodes_to_spare;
     });
+  }
+
+  // For about as long as a reboot takes. A node that lives, but fails its job, is not missing.
+  bool awaits_a_missing_node(const Applicant& job) const {
+    if (job.loan.yield != Yield::kForAMissingNode || job.stranded() ||
+        job.now - job.loan.stopped_at >= kQueuePatience)
+      return false;
+    const auto lives = [&](const NodeRef& node) { return find_live(capacity_.nodes(), node); };
+    return std::ranges::any_of(jobs_, [&](const Applicant& other) {
+      return *other.id == job.loan.preempted_by &&
+             std::ranges::none_of(other.demand().excluded, lives);
+    });
+  }
+
+  // A job that was paused because a node is missing needs its own nodes when that one returns. So
+  // they go to no long job that has yet to begin, unless its owner has fewer nodes.
+  bool would_keep_a_paused_job_out(const Applicant& job) const {
+    if (job.demand().started || job.quick()) return false;
+    return std::ranges::any_of(paused_for_a_node_, [&](const Applicant* paused) {
+      return paused->target == 0 && nodes_of(job.entry->owner) >= nodes_of(paused->entry->owner);
+    });
+  }
+
+  std::size_t nodes_of(const std::string& owner) const {
+    std::size_t nodes = 0;
+    for (const Seat& one : seats_) nodes += one.job->entry->owner == owner ? one.nodes.size() : 0;
+    return nodes;
   }
 
   bool serves(const GangCapacity& room, const Applicant& job) const {
@@ -274,6 +332,7 @@ class Admission {
   std::size_t started_ = 0, blocked_ = 0;
   std::vector<Reservation> reservations_;
   std::vector<Applicant*> may_try_suspects_;
+  std::vector<const Applicant*> paused_for_a_node_;
 };
 
 }  // namespace

@@ -61,6 +61,8 @@ void assess(Applicant& job, const Capacity& capacity) {
                    std::max<std::size_t>(job.entry->shape.min_nodes, job.enough_nodes));
   // A pause for want of live nodes is no failed try, however long it is.
   const bool tries = job.recovering() && capacity.with_memory_for(job) >= job.need();
+  // It has stopped for another plan, so no failure gives it a claim on others' nodes.
+  loan.displaced |= loan.running_since && job.demand().awaits_plan && !job.recovering();
   const bool has_lost_nodes = loan.running_since && !job.running() && !loan.displaced;
   if (has_lost_nodes || (tries && !loan.recovering_since)) job.forget_lost_time();
   loan.recovering_since =
@@ -107,6 +109,15 @@ void note_outcome(Applicant& job, const Capacity& capacity, bool was_urgent) {
   if (!loan.on_trial) end_preemption(loan);
 }
 
+void note_offer(Applicant& job, const ClusterSize& before) {
+  Loan& loan = job.loan;
+  if (loan.offer.nodes == 0 || job.demand().started) {
+    loan.offered_at.reset();
+  } else if (loan.offer != before || !loan.offered_at) {
+    loan.offered_at = job.now;
+  }
+}
+
 void check_invariants(const std::vector<Applicant>& jobs, const Nodes& live) {
   std::set<std::string_view> out;
   for (const Applicant& job : jobs) {
@@ -122,6 +133,8 @@ void check_invariants(const std::vector<Applicant>& jobs, const Nodes& live) {
                                : loan.nodes.empty() && !loan.reason.empty());
     HARROW_CHECK(job.held() <= job.most());
     HARROW_CHECK(loan.haste == Haste::kNobody || !loan.recalled.empty());
+    HARROW_CHECK(!loan.waiter_is_out_of_time ||
+                 (loan.haste == Haste::kStruckJob && !job.saves_for_a_notice));
   }
 }
 
@@ -160,11 +173,13 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
   for (const auto& [id, entry] : queue) {
     Applicant& job = jobs.emplace_back(Applicant{&id, &entry, loan_before(id), now});
     job.loan.haste = Haste::kNobody;
+    job.loan.waiter_is_out_of_time = false;
     job.wish = wish_of(job);
     const auto verdict = verdicts.find(job.loan.coordinator.value_or(NodeRef{}));
     const bool unreachable = verdict != verdicts.end() && verdict->second == Standing::kUnreachable;
     if (silent.contains(id) || unreachable) depose_coordinator(job.loan);
-    if (job.preempted() && has_met_a_failure(job, live)) end_preemption(job.loan);
+    if (job.preempted() && job.loan.yield != Yield::kForDisk && has_met_a_failure(job, live))
+      end_preemption(job.loan);
     prune(job, live);
     recall_draining(job, live);
   }
@@ -187,6 +202,7 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
   start_admitted(jobs, *pool, live);
   resize(jobs, capacity, *pool);
   make_offers(jobs, capacity);
+  for (Applicant& job : jobs) note_offer(job, loan_before(*job.id).offer);
   place_coordinators(jobs, capacity, allocator);
   for (Applicant& job : jobs) {
     mention_drains(job, live.size() - capacity.live());

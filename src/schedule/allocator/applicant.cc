@@ -39,6 +39,16 @@ bool Applicant::urgent() const {
   return interrupted() && !fails_for_good() && !only_displaced();
 }
 
+// After a pause for want of live nodes, the time runs from their return.
+bool Applicant::out_of_time() const {
+  WallTime since = loan.running_since ? now : loan.stopped_at;
+  const bool was_paused = loan.recovering_since > since + kFailureNoticeTime;
+  since =
+      was_paused ? *loan.recovering_since : std::min(since, demand().held_up_since.value_or(now));
+  const Seconds needed = std::max(entry->shape.resume_time, kFailureNoticeTime) + kTimeToHandOver;
+  return now - since + needed >= kPromisedResumeTime;
+}
+
 bool Applicant::quick() const {
   return demand().remaining_work < kQuickWork;
 }

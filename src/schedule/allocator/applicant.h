@@ -35,6 +35,7 @@ struct Applicant {
   bool takes_full_nodes = false;  // It cannot do without those whose disks are full.
   std::string lack_of_disk;       // Why it may not begin; otherwise empty. See sum_shares.h.
   Suspects takes_suspects = Suspects::kNone;  // For want of sound nodes.
+  bool saves_for_a_notice = false;            // A node that it still has is about to stop.
   // When the round began, so that its order of keeping does not change as nodes are recalled.
   std::map<std::string, std::size_t> held_by_rack;
 
@@ -65,7 +66,7 @@ struct Applicant {
   bool interrupted() const { return demand().started && !running() && !preempted(); }
   // It has not got going since a failure, though it may have nodes again.
   bool recovering() const { return demand().held_up_since.has_value(); }
-  // It was stopped for a drain or for planning, and nothing has failed it.
+  // It was stopped for a drain, for planning or for a new plan, and nothing has failed it.
   bool only_displaced() const { return loan.displaced && !recovering(); }
   // Its tries have failed for longer than a resume may take.
   bool fails_for_good() const;
@@ -76,6 +77,8 @@ struct Applicant {
   // A failure has interrupted it, and not for good. Others give way to it quickly, whatever that
   // costs them.
   bool urgent() const;
+  // Unless such a job gets nodes now, it will not resume in the promised time.
+  bool out_of_time() const;
   // It has so little work that it need not wait for processors, and may borrow a spare node.
   bool quick() const;
 

@@ -11,6 +11,7 @@ void take_back(Applicant& job) {
   loan.nodes.clear();
   loan.recalled.clear();
   loan.haste = Haste::kNobody;
+  loan.waiter_is_out_of_time = false;
   loan.reason = "it was stopped while the cluster was closed";
   job.note_stop();
   ++loan.number;

@@ -39,6 +39,9 @@ void recall_draining(Applicant& job, const Nodes& nodes) {
     return true;
   });
   loan.displaced |= was_running && recalled > 0;
+  const auto is_leaving = [&](const NodeRef& node) { return nodes.at(node.id).profile.leaving; };
+  job.saves_for_a_notice =
+      std::ranges::any_of(loan.recalled, is_leaving) || (moving && is_leaving(*loan.coordinator));
   if (moving && loan.recalled.empty()) loan.coordinator.reset();
 }
 

@@ -90,16 +90,23 @@ GangCapacity NodePool::room_for(const Applicant& job) const {
   return room;
 }
 
+// Nothing cuts such a save short, so a job that is promised a resume looks elsewhere first.
+bool NodePool::is_saving_for_a_notice(const Offer& offer) {
+  return offer.holder && offer.holder->saves_for_a_notice &&
+         offer.holder->uses(ref_of(*offer.node));
+}
+
 // Suspects come last, the latest to fail the job last of all, so that every node is tried before
 // any is tried again. Of the others, it takes those that it can have soonest; and of those, the
 // ones whose disks could add up its sums, and whose memory holds an equal part.
 auto NodePool::cost(const Applicant& job, const Offer& offer) const {
-  enum Source { kOwn, kIdle, kUnused, kBeyondShare, kWithinShare };
-  const Source source = offer.holder == &job                 ? kOwn
-                        : !offer.holder                      ? kIdle
-                        : offer.place == 0                   ? kUnused
-                        : offer.place > offer.holder->target ? kBeyondShare
-                                                             : kWithinShare;
+  enum Source { kOwn, kIdle, kUnused, kBeyondShare, kWithinShare, kSavingForANotice };
+  const Source source = offer.holder == &job                            ? kOwn
+                        : !offer.holder                                 ? kIdle
+                        : job.urgent() && is_saving_for_a_notice(offer) ? kSavingForANotice
+                        : offer.place == 0                              ? kUnused
+                        : offer.place > offer.holder->target            ? kBeyondShare
+                                                                        : kWithinShare;
   const NodeProfile& node = offer.node->profile;
   const JobShape& shape = job.entry->shape;
   const Bytes ample_disk = (shape.runs > 1 ? 3 : 2) * shape.result_bytes + shape.sum_bytes;
@@ -166,6 +173,10 @@ bool NodePool::lend_gang(Applicant& job) {
   GangCapacity gang(job.entry->shape);
   const std::vector<Offer*> claimed = claim_offers(job, gang);
   if (!job.is_served_by(gang)) return false;
+  // No save is cut short for a job that must wait for another in any case.
+  const bool out_of_time =
+      haste_of(job) == Haste::kStruckJob && job.out_of_time() &&
+      std::ranges::none_of(claimed, [](const Offer* one) { return is_saving_for_a_notice(*one); });
   bool at_hand = true;
   for (const Offer* offer : claimed) {
     Applicant* holder = offer->holder;
@@ -177,6 +188,7 @@ bool NodePool::lend_gang(Applicant& job) {
     holder->recall(ref_of(*offer->node));
     HARROW_CHECK(holder->running() == was_running);
     holder->loan.haste = std::max(holder->loan.haste, haste_of(job));
+    holder->loan.waiter_is_out_of_time |= out_of_time && !holder->saves_for_a_notice;
   }
   if (!at_hand) return false;
   job.recall_down_to(0);

@@ -43,6 +43,7 @@ class NodePool {
 
   void offer_idle(NodeList idle, const std::map<std::string_view, double>& busy_threads,
                   const NodeId& allocator);
+  static bool is_saving_for_a_notice(const Offer& offer);
   auto cost(const Applicant& job, const Offer& offer) const;
   static void sort_by_rack(const Applicant& job, std::vector<Offer*>& offers);
   template <typename Wanted>

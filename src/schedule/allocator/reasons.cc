@@ -9,7 +9,9 @@ namespace {
 
 std::string shortage(const Applicant& job, const Capacity& capacity) {
   const std::string_view or_anew =
-      has_outgrown(job, capacity) ? "" : ", or you can submit it anew, to try a plan for these";
+      !has_outgrown(job, capacity) ? ", or you can submit it anew, to try a plan for these"
+      : job.demand().started       ? ""
+                                   : ", or look for a plan for these as its turn comes near";
   const JobShape& shape = job.entry->shape;
   if (capacity.disks_matter_to(job) && capacity.usable_by(job) == 0) {
     return fmt::format(

@@ -137,6 +137,17 @@ bool Gang::is_saving() const {
                              [](const GangMember& one) { return one.capture.has_value(); });
 }
 
+// Members of format 9 do not say. But a leaving node's grace bounds the wait for them.
+bool Gang::save_advances() const {
+  if (!has_task() || duplicate) return false;
+  const auto count = [&](Saving saving) {
+    return std::ranges::count(members, saving, &GangMember::saving);
+  };
+  if (count(Saving::kUnderWay) > 0) return true;
+  return vain_saves < kAttempts &&
+         (count(Saving::kUnable) == 0 || (!leaving.empty() && !is_starting()));
+}
+
 std::optional<Rank> Gang::holdout(Seconds limit) const {
   limit += held_up;  // The last in the queue for a disk is waited for by all the others.
   const auto is_busy = [&](const GangMember& member) { return member.waiting < limit; };
@@ -184,8 +195,13 @@ std::vector<Capture> Gang::add_capture(Rank rank, const Capture& capture) {
   ++checkpoints;
   std::vector<Capture> captures;
   without_disk.clear();
+  // The disks were not planned for a place with no mark. But if the others have room even for that,
+  // the one or two that lack it are full.
+  const std::size_t lacking = std::ranges::count_if(
+      members, [](const GangMember& one) { return one.capture->found_no_room(); });
+  const bool are_few = lacking <= std::min<std::size_t>(kFaultyNodes, size() / 2);
   for (GangMember& member : members) {
-    member.cannot_save = member.capture->unwritten;
+    member.cannot_save = are_few ? member.capture->found_no_room() : member.capture->unwritten;
     if (member.cannot_save) without_disk.push_back(captures.size());
     captures.push_back(*std::exchange(member.capture, std::nullopt));
   }

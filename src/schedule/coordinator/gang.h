@@ -18,6 +18,7 @@ struct GangMember {
   double overrun = 0;
   Seconds worked{}, waited{};  // In this assignment: see Gang::sample_effort.
   std::optional<Bytes> bytes_restored;
+  Saving saving = Saving::kUnable;
   JobCosts costs;  // As far as they have been added to the job's.
   BlockWork block_work;
   BlockWork before_spell;  // See speeds.h.
@@ -98,6 +99,7 @@ struct Gang {
   bool retiring = false;           // It ends at a checkpoint, to be formed anew.
   Seconds retiring_since{};
   double steps_to_save = 0;  // Before it retires: those it had done when told to, or at a notice.
+  unsigned vain_saves = 0;   // Since it was told to.
   std::optional<Seconds> broken_at;
   Seconds saved_at{};       // Of its last checkpoint, or else when it was given its assignment.
   Seconds unsaved_since{};  // Its work up to then is saved, or is another gang's to save.
@@ -162,6 +164,9 @@ struct Gang {
   bool all_accounted_for() const;
   // Some members have saved their parts of a checkpoint, and others not yet.
   bool is_saving() const;
+  // Whether it would save its work if it were left alone: a save is under way, or it is finishing
+  // the block in hand and has not tried in vain already. The monitor finds a gang that is stuck.
+  bool save_advances() const;
 
   // Of an assembly that has failed: see Failure.
   std::vector<std::uint64_t> sums_out_of_reach() const;

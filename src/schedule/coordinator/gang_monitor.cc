@@ -67,11 +67,13 @@ bool GangMonitor::has_failed(Gang& gang) {
 }
 
 // Such a gang ends with its save in any case. To blame a member for being slow at it would only
-// throw away the work that the notice or the drain is meant to keep.
+// throw away the work that the save is meant to keep.
 bool GangMonitor::saves_for_a_departure(const Gang& gang) const {
   if (!gang.has_task() || gang.is_starting()) return false;
   if (!gang.leaving.empty()) return true;  // That node's grace bounds the wait.
-  return gang.retiring && job_.loan.displaced && job_.now - gang.retiring_since < kLongestGrace;
+  const bool makes_way =
+      job_.loan.displaced || (job_.has_recalled_member(gang) && gang.save_advances());
+  return gang.retiring && makes_way && job_.now - gang.retiring_since < kLongestGrace;
 }
 
 bool GangMonitor::has_failed_for_slow_disk(const Gang& gang, GangMember& member) {

@@ -269,12 +269,16 @@ void Members::compute(Gang& gang, Enlistment& leader) {
           std::max<double>(shape.slice_steps * shape.slices, 1);
   for (Rank rank = 0; rank < gang.members.size(); ++rank) {
     member(gang, rank)->report.headway = Headway{task, done, work};
+    member(gang, rank)->report.bytes_restored.reset();
   }
   if (gang.step < last_step_of(shape, task)) {
     const Seconds interval = leader.order.checkpoint_interval;
     const bool ours_to_save = gang.step >= shape.invariant_steps ||
                               leader.assignment->saves_invariants || interval == Seconds{};
-    if (nature.saves && ours_to_save && world_.now() - gang.saved_at >= interval)
+    const bool at_a_place =
+        nature.block_time == Seconds{} || std::fmod((world_.now() - gang.assigned_at).count(),
+                                                    nature.block_time.count()) < kStride.count();
+    if (nature.saves && at_a_place && ours_to_save && world_.now() - gang.saved_at >= interval)
       take_checkpoint(gang, leader);
     return;
   }
@@ -313,6 +317,7 @@ void Members::take_checkpoint(Gang& gang, const Enlistment& leader) {
       capture.sections = {{natures_.at(report.job).capture_bytes, {machine.self.profile.id}}};
     if (slow_save > Seconds{} && rank + 1 == gang.members.size()) {
       capture.cost += slow_save;
+      member(gang, rank)->saving_until = gang.saved_at;
       world_.after(slow_save, [=, this, number = gang.members[rank], nonce = gang.nonces[rank]] {
         if (Enlistment* still = enlisted(number, nonce)) still->report.capture = capture;
       });

@@ -42,6 +42,11 @@ void Members::report(MachineNumber machine) {
       world_.disk_crawls(machine) &&
       world_.now() - enlistment.joined_at >= hang_detection::kCrawlsAfter;
   enlistment.report.leaving = world_.machines[machine].leaving;
+  const Report& own = enlistment.report;
+  const bool is_ready = natures_.at(own.job).saves && own.headway && !own.bytes_restored;
+  enlistment.report.saving = enlistment.saving_until > world_.now() ? Saving::kUnderWay
+                             : is_ready                             ? Saving::kReady
+                                                                    : Saving::kUnable;
   const auto since = world_.machines[machine].overruns_since;
   enlistment.report.overrun = since ? (world_.now() - std::max(*since, enlistment.joined_at)) /
                                           hang_detection::kLeastLikelyCpu

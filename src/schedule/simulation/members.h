@@ -26,6 +26,7 @@ struct Nature {
   bool can_go_on = true;  // A plan for another cluster is found that keeps its work,
   Rank fewest_nodes = 1;  // but none of any kind for fewer nodes than this.
   bool planners_are_silent = false;
+  Seconds block_time{};  // It can save only this often.
 };
 
 class Members {
@@ -72,6 +73,7 @@ class Members {
     Seconds answered_at{};
     std::vector<MachineNumber> gang;
     std::uint64_t link_tests = 0;
+    Seconds saving_until{};
     std::uint64_t round = 0;  // Of its reports; an answer to an earlier one comes too late.
   };
 
