@@ -5,6 +5,7 @@ import pytest
 
 import harrow
 from bench.accuracy import certified
+from harrow.observables.sampling import _Chain
 
 from .support import contract
 from .test_luck_with_seeds import light_cone
@@ -21,6 +22,20 @@ def test_all_lengths_of_a_row_of_ising_bonds_cost_little_more_than_the_longest()
     row, free = harrow.transfer(*ising_row(18)), [np.ones(2)] * 18
     scan, longest = (row.powers(free, free, lengths, verify=False) for lengths in (range(41), [40]))
     assert scan.stats.flops < 1.3 * longest.stats.flops
+
+
+@known_issue
+def test_a_few_samples_of_a_shallow_circuit_need_no_result_larger_than_the_memory(monkeypatch):
+    sizes, draw = [], _Chain.draw
+
+    def noting_the_size(chain, block, result, jobs):
+        sizes.append(result.mantissa.nbytes)
+        draw(chain, block, result, jobs)
+
+    monkeypatch.setattr(_Chain, "draw", noting_the_size)
+    text = "qubit[24] q; h q[0];" + "".join(f"cx q[{i}], q[{i + 1}];" for i in range(23))
+    harrow.sample(text, 6, seed=1, memory="64MiB")
+    assert max(sizes) <= 64 * 2**20
 
 
 def tiny_amplitude(seed):

@@ -40,6 +40,13 @@ def test_the_forms_of_a_complex_norm_with_a_parity_are_weighed(shape, environmen
     assert plan.form in ("given", "real", "proved") and plan.flops > 0
 
 
+def test_and_those_of_a_real_one_with_an_imaginary_factor():
+    arrays, inputs, _ = peps_norm(6, 10, [0, 1, 0, 1], [0, 1], modulus=2)
+    cluster = {"nodes": 12, "memory": "2GiB", "threads": 1, "core_flops": 1e8}
+    plan = harrow.plan([*arrays, np.array(1j)], [*inputs, ()], (), **cluster, seconds=0.2)
+    assert plan.flops > 0
+
+
 @pytest.mark.parametrize("bond", [640, 1024])
 def test_a_cut_of_a_sweep_may_be_read_by_a_phase_and_a_multiply(bond):
     rng = np.random.default_rng(0)

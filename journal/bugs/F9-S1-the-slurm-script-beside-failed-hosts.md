@@ -14,7 +14,7 @@ For the notice, asking the other tasks whether they were spared was rejected: it
 ## What is left
 
 - A notice is missed if more than half of the allocation's hosts have failed without a SIGTERM.
-- A next allocation that goes on from the nodes' folders still counts hosts that failed long ago as missing. It then stops, and says how to go on.
+- A next allocation that goes on from the nodes' folders still counts hosts that failed long ago as missing. It then stops, and says how to go on. Nothing is deleted. The cure is to start the nodes and let the cluster judge, but that must not replace the list of the folders before the files are known to be there. `test_an_allocation_goes_on_from_the_folders_though_three_hosts_had_been_replaced` is expected to fail.
 
 ## Tests
 

@@ -70,3 +70,12 @@ An unchecked real form that outlasts the upgrade takes at least a second run, an
 Format 9 runs beside format 8 only, so no node of format 7 can plan, coordinate or add up for it. The code that kept work from such nodes was deleted, in the client, the command, the queue of submissions and the coordinator, and its tests with it.
 
 A result that format 7 has already reported stays as it is, since a stored result never changes. The changelog of format 8 says which to submit again.
+
+## Looked at again for format 10
+
+Two more ways were weighed, against the stored clusters and backups of format 7. An ended job keeps its record, its progress and its result, and neither its plan nor its network.
+
+- **Compute it again.** Format 7 kept no upload, and the job's end deleted its leaves.
+- **Withdraw every result of format 7 that could be affected.** Nothing that is kept tells a fermionic norm with an imaginary weight from one without, so that would withdraw all checked norms, nearly all of them right. What users stored must open whole.
+
+So no fix is possible: the two histories in "What stays open" leave the same bytes but for the value, and need different answers.

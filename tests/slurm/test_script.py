@@ -322,6 +322,16 @@ def test_a_job_does_not_serve_if_another_has_gone_on_from_its_backup_meanwhile(b
     assert mark.read_text() == "harrow-8\n"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see F9-S1")
+def test_an_allocation_goes_on_from_the_folders_though_three_hosts_had_been_replaced(batch):
+    client = batch.serve(hosts=range(1, 9))
+    signal_groups(batch.tasks()[5:], signal.SIGKILL)
+    eventually(lambda: sum(node.alive for node in client.nodes()) == 5)
+    job = submit_one(client)
+    batch.kill()
+    assert ids_of_jobs(batch.serve(hosts=range(1, 6))) == {job}
+
+
 def test_no_allocation_goes_on_from_a_backup_that_lacks_what_was_confirmed(batch):
     batch.environment["HARROW_BACKUP"] = str(batch.top / "saved")
     jobs = {submit_one(batch.serve("sleep", "1000"))}

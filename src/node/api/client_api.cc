@@ -492,12 +492,15 @@ HttpResponse ClientApi::job_page(const HttpRequest& request, PageEnd end) const 
                            [&](JobState ended) { return passes("state", name_of(ended)); })) {
     index = job_keys::kQueue;
   }
+  // The queue has a limit, and a page that ended within it would name another user's job as `next`.
+  const bool is_whole =
+      end == PageEnd::kNone || (index == job_keys::kQueue && !request.caller.administrator);
   const auto began = Clock::now();
   std::optional<JobId> after = JobId{parameter_or_empty(request, "after")};
   do {
     after = index.empty() ? list_jobs_after(parts_.ledger, *after, wanted, add)
                           : list_jobs_in(parts_.ledger, index, *after, wanted, add);
-  } while (after && !is_full && (end == PageEnd::kNone || Clock::now() - began < kJobPageTime));
+  } while (after && !is_full && (is_whole || Clock::now() - began < kJobPageTime));
   if (is_full) after = last_listed;
   if (after) list.add_field("next", to_text(after->value));
   return list.finish();
