@@ -105,7 +105,11 @@ def test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destr
     np.testing.assert_array_equal(tensor.result(PATIENCE_SECONDS).value, np.outer(VECTOR, VECTOR))
     assert_right(problem, unfinished.result(PATIENCE_SECONDS))
     assert product(client, "", idempotency_key="once").id == scalar.id
-    assert product(client, "").id > unfinished.id
+    newest = product(client, "")
+    assert newest.id > unfinished.id
+    assert client.job(newest.id).result(PATIENCE_SECONDS).value == VECTOR.sum() ** 2
+    with pytest.raises(harrow.Refused, match="the form of a job's id"):
+        product(client, "ab", name=newest.id)
 
 
 def test_a_revocation_or_a_quota_is_not_shown_until_it_is_archived(cluster):

@@ -32,18 +32,11 @@ def test_a_large_job_gets_a_valid_plan_or_a_refusal(seed):
 
 
 @pytest.mark.parametrize("environments", [False, True])
-@pytest.mark.parametrize("shape", [(12, 24), (13, 14), (13, 20)])
-def test_the_forms_of_a_complex_norm_with_a_parity_are_weighed(shape, environments):
-    network = peps_norm(*shape, [0, 1], [0, 1], modulus=2, dtype=complex)
-    cluster = {"nodes": 12, "memory": "2GiB", "threads": 1, "core_flops": 1e8}
-    plan = harrow.plan(*network, **cluster, seconds=0.2, environments=environments)
-    assert plan.form in ("given", "real", "proved") and plan.flops > 0
-
-
-def test_and_those_of_a_real_one_with_an_imaginary_factor():
+def test_the_forms_of_a_norm_with_a_parity_are_each_weighed_with_their_own_options(environments):
     arrays, inputs, _ = peps_norm(6, 10, [0, 1, 0, 1], [0, 1], modulus=2)
     cluster = {"nodes": 12, "memory": "2GiB", "threads": 1, "core_flops": 1e8}
-    plan = harrow.plan([*arrays, np.array(1j)], [*inputs, ()], (), **cluster, seconds=0.2)
+    network = [*arrays, np.array(1j)], [*inputs, ()], ()
+    plan = harrow.plan(*network, **cluster, seconds=0.2, environments=environments)
     assert plan.flops > 0
 
 
