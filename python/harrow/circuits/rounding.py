@@ -5,6 +5,7 @@ of one rounded gate have the same error, which grows as n. So Harrow computes su
 doubles, and rounds each copy up or down at random, with the odds that make its mean exact.
 """
 
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -37,24 +38,31 @@ class Rounding:
 
     def repeated(self, tensors: list[Tensor], count: int) -> list[list[Tensor]]:
         """So many copies of the list. Arrays of doubles stay as they are."""
-        copies = [self._copies(array, count) for array, _ in tensors]
-        return [
-            [(own[number], labels) for own, (_, labels) in zip(copies, tensors, strict=True)]
-            for number in range(count)
-        ]
+        alike: dict[Any, list[int]] = defaultdict(list)
+        for place, (array, _) in enumerate(tensors):
+            if is_long(array):
+                alike[array.dtype, array.shape].append(place)
+        copies = [list(tensors) for _ in range(count)]
+        for places in alike.values():
+            stacks = self._copies(np.array([tensors[place][0] for place in places]), count)
+            for copy, stack in zip(copies, stacks, strict=True):
+                for number, place in enumerate(places):
+                    copy[place] = stack[number, ...], tensors[place][1]
+        return copies
 
-    def _copies(self, array: NDArray[Any], count: int) -> list[NDArray[Any]]:
-        doubles = nearest(array)
-        if doubles is array or (doubles == array).all():
-            return [doubles] * count
-        plain = min(count, max(_ROUNDED_TO_THE_NEAREST - self._rounded, 0))
-        self._rounded += count
-        parts = doubles.ravel().view(np.float64)
-        rests = (array - doubles).ravel().view(np.longdouble)
+    def _copies(self, stack: NDArray[Any], count: int) -> NDArray[Any]:
+        """The stack has tensors of one shape. The outcome has one more axis, for the copies."""
+        doubles = nearest(stack)
+        parts = doubles.reshape(len(stack), -1).view(np.float64)
+        rests = (stack - doubles).reshape(len(stack), -1).view(np.longdouble)
         others = np.nextafter(parts, np.where(rests > 0, np.inf, -np.inf))
         odds = (rests / (others - parts)).astype(float)
         # Numbers of one size get one draw, so a gate keeps its symmetries and its rank.
-        multipliers = self._random.bit_generator.random_raw((count - plain, 1))
         keys = np.abs(parts).view(np.uint64) | np.uint64(1)
+        multipliers = self._random.bit_generator.random_raw((count, len(stack), 1))
+        multipliers.flat[: max(_ROUNDED_TO_THE_NEAREST - self._rounded, 0)] = (
+            2**63
+        )  # They draw 1/2.
+        self._rounded += multipliers.size
         drawn = np.where(multipliers * keys < odds * 2.0**64, others, parts)
-        return [doubles] * plain + [one.view(doubles.dtype).reshape(array.shape) for one in drawn]
+        return drawn.view(doubles.dtype).reshape(count, *stack.shape)

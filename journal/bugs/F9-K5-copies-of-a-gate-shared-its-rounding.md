@@ -1,0 +1,24 @@
+# F9-K5. The copies of a gate shared its rounding
+
+Found by an independent test of the clients. An echo of 20,000 steps of `rx(1.125)` was up to 9e-10 off, and claimed 6e-11. Most of its readings were beyond their estimates.
+
+## Cause
+
+Harrow rounded the gate's cosine and sine once. All n copies had that error, whose effect grows as n. A check moves each copy by itself, and so sees the root of n.
+The same held for a gate's `doubt`, and for the power of ten of a quimb row in `transfer`.
+
+## Fix
+
+Gates are computed in long doubles, and each copy is rounded up or down at random without bias (`circuits/rounding.py`). The errors then really are independent, as the check assumes, and the answer is better too.
+A doubt is shared by the copies in any case, so it is enlarged by the root of their number. [The decision](../decisions/rounding-of-repeated-gates.md) has the options.
+
+That echo now passes 19,996 readings, none beyond its estimate, and the worst is 3e-11 off.
+
+## Tests
+
+`tests/test_repeated_gates.py`: OpenQASM, a list of steps, qsim, qiskit, a Hamiltonian, a gate that only quimb defines, a fractional power, a plain amplitude and a row's exponent. All nine failed before.
+
+## Cost
+
+Reading a circuit takes about 30 microseconds more for each gate, on top of 100. A gate that only quimb defines, or one that Harrow exponentiates on over four qubits, gets a doubt from about 64 copies on, which doubles its size.
+Circuits of over 16 computed gates give other last bits than format 9 did.
