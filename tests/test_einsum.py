@@ -311,3 +311,8 @@ def test_a_true_is_not_lost_beside_far_larger_counts(steps, ends):
         assert alarm.cause == "underflow" and 64.0**-steps == 0
     else:
         assert found.tolist() == [end != 67 for end in ends]
+
+
+def test_results_beyond_a_float_may_be_its_tensors():
+    large, small = (harrow.contract([np.full(2, x)] * 2, "ij", "ij") for x in (1e200, 1e-200))
+    assert harrow.einsum("ij,ij", large, small) == pytest.approx(4)

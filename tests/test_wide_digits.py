@@ -82,7 +82,7 @@ def test_each_problem_is_rounded_and_compared_by_its_own_error():
 
 def test_and_no_worse_than_in_doubles_if_format_9_has_pickled_it():
     z = pickle.loads(SAVED["wide, pickles-9"][0])
-    assert z[2] > 0 and z[2] != Fraction(1, 10**59)
+    assert z[0] > 1 and z[2] < 1e-59 and math.ceil(z[2]) == 1
 
 
 def test_wide_numbers_within_their_errors_are_equal():

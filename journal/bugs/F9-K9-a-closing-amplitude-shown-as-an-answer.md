@@ -33,7 +33,7 @@ Every request now has the agent `harrow-python/10`, so the next release can tell
 
 ## Test
 
-`test_a_result_says_its_kind_and_has_no_number_but_its_answer`, `test_no_number_is_shown_that_is_not_the_answer` and `test_a_python_client_of_format_8_is_told_to_upgrade`.
+`test_a_result_says_its_kind_and_has_no_number_but_its_answer`, `test_no_number_is_shown_that_is_not_the_answer`, and `tests/test_older_clients.py`, whose expected failure shows what remains.
 
 ## Cost
 

@@ -61,7 +61,7 @@ def einsum(
     inputs = _broadcast(inputs, arrays)
     if out is not None and out.ndim != len(output):
         raise ValueError(f"`out` has {out.ndim} axes, but the result has {len(output)}")
-    types = [np.asarray(array).dtype for array in arrays]
+    types = [_with_a_type(array).dtype for array in arrays]
     are_booleans = all(one.kind == "b" for one in types)
     are_integers = all(map(_holds_integers, arrays))
     if dtype is None and out is None and are_integers:
@@ -227,8 +227,13 @@ def _flushes_a_problem(value: Any, result: Result, inputs: list[Term], target: n
     return bool(np.any(is_known.any(own) & (change.max(own) > float(limits.eps) * sizes.max(own))))
 
 
+def _with_a_type(array: Any) -> Any:
+    """A result stays one, since it may be beyond the range of a float."""
+    return array if isinstance(array, Result) else np.asarray(array)
+
+
 def _holds_integers(array: Any) -> bool:
-    array = np.asarray(array)
+    array = _with_a_type(array)
     if array.dtype == object:
         return all(isinstance(entry, numbers.Integral) for entry in array.flat)
     return array.dtype.kind in "biu"
