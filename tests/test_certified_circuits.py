@@ -109,7 +109,7 @@ def test_a_job_stays_certified_when_it_takes_new_nodes_and_then_loses_one():
         support.eventually(lambda: saved_step(job) > began)
         kill(coordinator_of(cluster, job))
         assert_certified(problem, job.result(2 * support.PATIENCE_SECONDS))
-        assert "will begin anew" not in logs_of(cluster)
+        assert "it needs a fresh plan" not in logs_of(cluster)
         assert most_resumed_from(logs_of(cluster), job) > began
 
 

@@ -81,19 +81,24 @@ def with_flags(node: dict, **flags: object) -> list[str]:
     return words
 
 
-def test_on_smaller_nodes_a_dense_job_goes_on_and_a_sliced_one_says_that_it_begins_again() -> None:
+def test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints() -> None:
     problem = strip(10, 12)
     options = {"symmetry": False, "planning_seconds": 0.3}
-    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8) as cluster:
+    # The nodes are far slower than the plans assume, and must save all the same. No operation is
+    # predicted to be long, so every checkpoint lies between two.
+    rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 7}
+    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8, **rates) as cluster:
         client = cluster.client()
         whole = submit(client, problem, **options)
-        sliced = submit(client, problem, min_slices=2, verify=False, **options)
-        eventually(lambda: saved_step(whole) > 60 and sliced.status().steps_done)
-        saved, first = saved_step(whole), whole.status()
+        sliced = submit(
+            client, problem, sliced_indices=[problem.inputs[0][0]], verify=False, **options
+        )
+        eventually(lambda: saved_step(whole) > 60 and saved_step(sliced))
+        saved, first = saved_step(whole), {job: job.status() for job in (whole, sliced)}
         cut_power(cluster)
         nodes = cluster.layout["nodes"]
         with running([with_flags(node, memory=64 << 20, max_flops=35e9) for node in nodes]) as ones:
-            eventually(lambda: "it will begin again" in (sliced.status().reason or ""))
+            eventually(lambda: "it keeps its work" in (sliced.status().reason or ""))
             assert whole.status().state == "paused"
 
             # Its coordinator falls silent in the middle of the change, and wakes up afterwards.
@@ -105,14 +110,33 @@ def test_on_smaller_nodes_a_dense_job_goes_on_and_a_sliced_one_says_that_it_begi
             finally:
                 os.killpg(silent.pid, signal.SIGCONT)
 
-            for job in (whole, sliced):
+            for job, before in first.items():
                 assert_right(problem, job.result(PATIENCE_SECONDS))
+                now = job.status()
+                assert now.slices_done == now.slices_total == before.slices_total
+                assert now.steps_done == now.steps_total == before.steps_total
             logs = logs_of(cluster)
-            assert logs.count(f"{whole.id}: planned again") == 1
-            assert re.search(f"{sliced.id}: it is being planned again.* will begin anew", logs)
-            assert not re.search(f"{whole.id}: .* will begin anew", logs)
-            assert most_resumed_from(logs, whole) > saved / 2
-            assert whole.status().steps_total >= first.steps_total
+            assert f"{whole.id}: planned again" not in logs
+            assert most_resumed_from(logs, whole) >= saved
+            assert most_resumed_from(logs, sliced) > 0
+
+
+def test_a_dense_job_that_loses_nodes_goes_on_from_its_checkpoint_under_another_layout() -> None:
+    problem = strip(11, 12)
+    rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 9}
+    with harrow.LocalCluster(9, "64MiB", checkpoint_seconds=1, max_flops=1e9, **rates) as cluster:
+        client = cluster.client()
+        job = submit(client, problem, symmetry=False, verify=False, planning_seconds=0.3)
+        first = job.status()
+        assert first.plan.min_nodes == 7 and first.slices_total == 1
+        saved = eventually(lambda: saved_step(job))
+        drained = [node.id for node in client.nodes() if not node.voter][:3]
+        assert run_command("drain", "--dir", cluster.directory, *drained).returncode == 0
+        assert_right(problem, job.result(PATIENCE_SECONDS))
+        logs = logs_of(cluster)
+        assert logs.count(f"{job.id}: planned again") == 1 and "a fresh plan" not in logs
+        assert most_resumed_from(logs, job) > saved / 2
+        assert job.status().steps_total == first.steps_total
 
 
 def test_a_job_waits_for_its_cluster_if_a_plan_for_what_is_left_is_ruinous() -> None:

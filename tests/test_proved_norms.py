@@ -136,5 +136,5 @@ def test_a_proved_job_goes_on_from_its_checkpoint_on_smaller_nodes_and_keeps_its
         nodes = cluster.layout["nodes"]
         with running([with_flags(node, memory=48 << 20, max_flops=35e9) for node in nodes]):
             assert_proved(problem, job.result(support.PATIENCE_SECONDS))
-            assert f"{job.id}: planned again" in logs_of(cluster)
+            assert "it needs a fresh plan" not in logs_of(cluster)
             assert most_resumed_from(logs_of(cluster), job) > 0

@@ -13,7 +13,7 @@ from bench.workloads.problem import Problem
 
 from .holding import held_from_its_start
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, submit
-from .test_care import count_alive, kill, restart
+from .test_care import count_alive, kill
 from .test_first_voters import cut_power, running
 from .test_following import with_flags
 
@@ -103,15 +103,12 @@ def kept_in_need(cluster: harrow.LocalCluster, problem: Problem) -> Iterator[har
         (cluster.directory / f"copy-{number}").rename(file)
 
 
-def test_a_job_waits_for_its_exact_plan_while_too_few_nodes_live_to_make_one() -> None:
+def test_a_job_gets_its_exact_plan_with_only_three_nodes_alive() -> None:
     with harrow.LocalCluster(nodes=5, memory="128MiB") as cluster:
-        victim = cluster.layout["nodes"][-1]
         with kept_in_need(cluster, in_doubt()) as job:
-            kill(victim)
-            eventually(lambda: count_alive(cluster.client()) == 4)
-        eventually(lambda: job.status().state == "done" or "are 4" in (job.status().reason or ""))
-        assert job.status().state == "paused"
-        restart(victim)
+            for victim in cluster.layout["nodes"][-2:]:
+                kill(victim)
+            eventually(lambda: count_alive(cluster.client()) == 3)
         assert_planned_again(job)
 
 

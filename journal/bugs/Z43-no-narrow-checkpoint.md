@@ -1,5 +1,7 @@
 # Z43. A plan without valleys has no narrow checkpoint (open)
 
+Since format 10 such a job [keeps its wide checkpoint](../decisions/keeping-saved-work.md) while it begins a fresh plan, so this costs time only if the nodes stay away.
+
 A job that must go on with fewer nodes may need [a narrow checkpoint](../decisions/following-the-cluster.md#keeping-a-narrow-checkpoint). In [one trial](../measurements/faults-after-proofs-and-slow-saves.md#the-narrow-checkpoint) a strip of 11 x 24 saved none for six rows, and a strip of 10 x 12 none at all.
 
 ## Cause

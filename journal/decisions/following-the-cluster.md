@@ -1,5 +1,7 @@
 # A running job follows its cluster
 
+**In part superseded:** a job no longer begins again on a timer, and keeps the checkpoints that a new plan cannot take over. See [Saved work is never thrown away](keeping-saved-work.md).
+
 ## The problem
 
 A job had one plan for life. One that needed seven of nine nodes paused for good when three were lost ([N780](../bugs/N780-plans-without-spare-nodes.md)).

@@ -32,7 +32,7 @@ class Lookout {
   // For rank 0, which has been `busy` for so long in all: the stride that takes at most `wanted`.
   std::uint8_t stride_for(Seconds wanted, Seconds busy) const {
     const Seconds done = before_look_ + since_look_;
-    double speed = std::fmin(done / busy, std::max(done, kFirstLookAfter) / kLeastTimeForAPace);
+    double speed = std::fmin(done / busy, std::max(done, kLeastTrustedWork) / kLeastTimeForAPace);
     if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / (busy - busy_at_look_));
     const double exponent = std::log2(wanted.count() * speed) + kOneSecond;
     return std::fmin(std::fmax(exponent, 0), 2 * kOneSecond - 1);

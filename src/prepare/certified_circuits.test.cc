@@ -178,7 +178,7 @@ class CertifiedTest : public ExecutorTest {
   std::optional<Plan> go_on(const Plan& old, InheritedCheckpoint& checkpoint, Rank nodes,
                             const std::optional<LeafFile>& leaves) {
     GoingOn going_on(old, leaves);
-    if (going_on.keep(checkpoint.at) != GoingOn::Fate::kKept) return std::nullopt;
+    if (!going_on.keep(checkpoint.at)) return std::nullopt;
     ClusterProfile profile{.nodes = nodes, .memory = 256 * MiB};
     profile.rates.run_flops_per_core = profile.rates.flops_per_core = 1e8;
     Plan fresh = decode_plan(encode_plan(going_on.plan_for(profile)));

@@ -3,8 +3,10 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "execute/accuracy/accuracy.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/accuracy/bound.h"
+#include "execute/accuracy/seed.h"
 #include "prepare/certified_circuits.h"
 
 namespace harrow {
@@ -19,17 +21,23 @@ Plan without_certificate(Plan plan) {
 }  // namespace
 
 GoingOn::GoingOn(const Plan& old, const std::optional<LeafFile>& leaves)
-    : old_(old), relayout_(old) {
+    : old_(old), leaves_(leaves), relayout_(old) {
   if (old.certificate && leaves) order_ = time_order_of(old, *leaves);
 }
 
-GoingOn::Fate GoingOn::keep(const Position& position) {
-  if (!position.within.begun() && relayout_.keep(position.operation)) {
-    kept_.push_back(position.operation);
-    return Fate::kKept;
-  }
-  const bool is_early = relayout_.is_early(position.operation + position.within.begun());
-  return is_early ? Fate::kNotMissed : Fate::kUnusable;
+bool GoingOn::keep(const Position& position) {
+  if (position.within.begun() || !relayout_.keep(position.operation)) return false;
+  kept_.push_back(position.operation);
+  return true;
+}
+
+double GoingOn::share_done(const Position& position) const {
+  return std::lerp(relayout_.share_before(position.operation),
+                   relayout_.share_before(position.operation + 1), position.within.share());
+}
+
+double GoingOn::share_kept(const Position& position) const {
+  return position.within.begun() ? 0 : relayout_.share_kept(position.operation);
 }
 
 // A plan that has lost its certificate still begins with one run, whose verdict asks for the check.
@@ -79,13 +87,36 @@ Plan GoingOn::plan_for(const ClusterProfile& profile, const Deadline& deadline) 
     // A run may meet roundings of both programs. Each bound is n u / (1 - 2 n u).
     const double before = checks.rounding_bound, own = rounding_bound(plan);
     const double roundings = before / (1 + 2 * before) + own / (1 + 2 * own);
-    checks.rounding_bound = roundings / (1 - 2 * roundings);
-    if (!(2 * roundings < 1 && checks.rounding_bound <= checks.goal.tolerance))
-      throw Refused("the bound on its rounding error would exceed its tolerance");
+    const double bound = roundings / (1 - 2 * roundings);
+    if (2 * roundings < 1 && bound <= checks.goal.tolerance) {
+      checks.rounding_bound = bound;
+    } else {
+      give_up_bound(plan);
+    }
   }
-  if (checks.audited && !std::isfinite(work_of_audits(plan.program)))
-    throw Refused("its audits would not fit");
+  if (checks.audited && !std::isfinite(work_of_audits(plan.program))) {
+    if (checks.rounding_bound > 0) give_up_bound(plan);
+    checks.audited = false;
+    return without_certificate(std::move(plan));
+  }
   return plan;
+}
+
+// Like a plan that has lost its proof, it keeps its first runs, whose verdict asks for the check.
+void GoingOn::give_up_bound(Plan& fresh) const {
+  Checks& checks = fresh.checks;
+  if (checks.assurance == Assurance::kMeasured) {
+    checks.rounding_bound = 0;
+  } else if (!keeps_runs_) {  // Otherwise it is being enclosed, and the bound plays no part.
+    AccuracyGoal measuring = checks.goal;
+    measuring.verify = true;
+    Checks measured = choose_checks(fresh, leaves_, measuring);
+    measured.goal = checks.goal;
+    measured.first_runs = checks.first_runs;
+    measured.problem_axes = checks.problem_axes;
+    if (leaves_) measured.seed = seed_of_leaves(*leaves_);
+    checks = std::move(measured);
+  }
 }
 
 Bequest GoingOn::pass_on(const Bequest& checkpoint, const Plan& fresh) const {

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/bound.h"
 #include "execute/capture.h"
 #include "execute/testing/executor_test.h"
 #include "plan/testing/networks.h"
@@ -85,9 +86,8 @@ class GoingOnTest : public ExecutorTest {
   std::optional<Plan> change_plan(const Plan& old, std::vector<InheritedCheckpoint>& checkpoints,
                                   Problem& problem) try {
     GoingOn going_on(old);
-    std::erase_if(checkpoints, [&](const InheritedCheckpoint& one) {
-      return going_on.keep(one.at) != GoingOn::Fate::kKept;
-    });
+    std::erase_if(checkpoints,
+                  [&](const InheritedCheckpoint& one) { return !going_on.keep(one.at); });
     // Slow cores make it worth cutting small tensors.
     ClusterProfile profile{.nodes = static_cast<Rank>(1 + problem.below(40)), .memory = 256 * MiB};
     profile.rates.flops_per_core = 1e4;
@@ -156,6 +156,30 @@ TEST_F(GoingOnTest, AJobInPartsGoesOnWholeAndThenInPartsAgain) {
   EXPECT_GT(in_parts_, 0);
 }
 
+// A lattice, and the most memory on which one node needs parts for it.
+std::pair<Plan, ClusterProfile> lattice_and_tight_node() {
+  Network network = order::testing::peps_norm(order::testing::Lattice::kSquare, 10, 12);
+  network.element = ElementType::kFloat64;
+  const Plan roomy = make_plan(network, {.nodes = 4}, {.budget = Seconds(), .gang_size = 4});
+  ClusterProfile tight{.nodes = 1, .memory = 64 * MiB, .embedded = true};
+  while (!has_parts(GoingOn(roomy).plan_for(tight).program)) *tight.memory -= 2 * MiB;
+  return {roomy, tight};
+}
+
+TEST_F(GoingOnTest, ALayoutInPartsIsFoundHoweverLateItIs) {
+  const auto [roomy, tight] = lattice_and_tight_node();
+  EXPECT_TRUE(has_parts(GoingOn(roomy).plan_for(tight, {Seconds{0}, {}}).program));
+}
+
+TEST_F(GoingOnTest, ALayoutForMoreNodesStillFitsThoseThatItMustKeepWithin) {
+  auto [roomy, profile] = lattice_and_tight_node();
+  profile.nodes = 12;
+  GoingOn going_on(roomy);
+  ASSERT_GT(going_on.plan_for(profile).min_nodes, 1);
+  going_on.keep_within(*profile.memory);
+  EXPECT_EQ(going_on.plan_for(profile).min_nodes, 1);
+}
+
 // Bonds of 2. At each site, half of the bonds have the value 1.
 Problem six_vertex_model(int width, int length) {
   Network network = order::testing::patch(width, length, [](int, int) { return true; });
@@ -221,7 +245,49 @@ TEST(GoingOn, ABoundCountsTheRoundingsOfBothPrograms) {
   plan.checks.rounding_bound = 1e-11;
   EXPECT_GT(GoingOn(plan).plan_for({.nodes = 9}).checks.rounding_bound, 1e-11);
   plan.checks.rounding_bound = plan.checks.goal.tolerance;
-  EXPECT_THROW(GoingOn(plan).plan_for({.nodes = 9}), Refused);
+  plan.checks.assurance = Assurance::kMeasured;
+  EXPECT_EQ(GoingOn(plan).plan_for({.nodes = 9}).checks.rounding_bound, 0);
+}
+
+TEST_F(GoingOnTest, ABoundThatTwoProgramsWouldExceedGivesWayToACheck) {
+  Problem problem = six_vertex_model(6, 8);
+  Problem::Leaves leaves;
+  for (std::size_t leaf = 0; leaf < problem.network.inputs.size(); ++leaf) {
+    for (const Complex entry : problem.leaves[leaf]) leaves[leaf].push_back(entry.real());
+  }
+  Problem positive(problem.network, leaves);
+  Plan plan = make_plan(positive.network, {.nodes = 3}, {.budget = Seconds(), .gang_size = 3});
+  plan.checks = choose_checks(plan, positive.leaf_file, {.tolerance = 1.1 * rounding_bound(plan)});
+  ASSERT_EQ(plan.checks.assurance, Assurance::kBounded);
+  RangeTask answer = all_ranges(positive, plan).front();
+  run_gang(positive, plan, 3, {answer});
+
+  const Plan fresh =
+      decode_plan(encode_plan(GoingOn(plan, positive.leaf_file).plan_for({.nodes = 9})));
+  EXPECT_EQ(fresh.checks.rounding_bound, 0);
+  const Path& folder = positive.folder.path();
+  const auto file_of = [&](std::uint32_t run) {
+    return run == 0 ? answer.sum_file : folder / fmt::format("run-{}", run);
+  };
+  const auto sums = [&](std::uint32_t run) -> SumFiles {
+    return [&, run](std::uint64_t) { return SumFile{file_of(run)}; };
+  };
+  std::vector<std::uint32_t> further;
+  const auto weigh = [&] {
+    return conclude(fresh, further, sums, positive.leaf_file, folder / "result", folder / "scratch")
+        .verdict;
+  };
+  while (std::holds_alternative<NextRun>(weigh())) {
+    RangeTask check = answer;
+    check.run = std::get<NextRun>(weigh()).run;
+    check.sum_file = file_of(check.run);
+    run_gang(positive, fresh, 2, {check});
+    further.push_back(check.run);
+  }
+  EXPECT_FALSE(further.empty());
+  const auto accuracy = std::get<Accuracy>(weigh());
+  EXPECT_EQ(accuracy.assurance, Assurance::kMeasured);
+  EXPECT_EQ(accuracy.inexactness, Inexactness::kNone);
 }
 
 }  // namespace

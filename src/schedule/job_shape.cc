@@ -198,4 +198,19 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   return shape;
 }
 
+JobShape refitted(JobShape stored, const Plan& plan, std::vector<Bytes> caps) {
+  // Equal nodes would be taken for those that the plan was made for.
+  --*std::ranges::min_element(caps);
+  const JobShape fitted = shape_of(plan, std::move(caps));
+  // Snapshots need the disks of as many nodes as ever.
+  const bool needs_disks = layout::place_on_disk(plan.program, {1, fitted.min_nodes}).size > 0;
+  stored.min_nodes = std::max(fitted.min_nodes, needs_disks ? stored.min_nodes : 1);
+  stored.gang_size = std::max(stored.gang_size, stored.min_nodes);
+  stored.nodes_to_resume = fitted.nodes_to_resume;
+  stored.member_bytes = fitted.member_bytes;
+  stored.peak_node_bytes = std::min(stored.peak_node_bytes, fitted.peak_node_bytes);
+  stored.rooms = fitted.rooms;
+  return stored;
+}
+
 }  // namespace harrow

@@ -12,6 +12,10 @@ namespace harrow {
 // of those sizes, and not the plan's equal ones.
 JobShape shape_of(const Plan& plan, std::vector<Bytes> caps = {});
 
+// `stored` is a shape of this plan, for other nodes. The same, with what depends on the nodes'
+// memory found again.
+JobShape refitted(JobShape stored, const Plan& plan, std::vector<Bytes> caps);
+
 // Whether a gang of this size may miss the promised time to resume, if restoring takes longer in
 // proportion.
 bool resumes_late_on(const JobShape& shape, Rank gang_size);

@@ -66,11 +66,14 @@ struct JoinRequest {
 };
 
 struct GangSetup {
+  static constexpr std::size_t kFirstFields = 5;
+
   Digest plan;
   std::vector<Borrowed> members;  // By rank.
   Weights weights;
   std::optional<Borrowed> relay;  // Another of the job's nodes, to fetch the job's inputs from.
   Bytes usual_memory = 0;         // Of a member. It holds no more until it has read the plan.
+  std::uint64_t key_offset = 0;   // See Following.
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.

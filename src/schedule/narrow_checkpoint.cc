@@ -18,18 +18,16 @@ const Manifest* narrow_stand_in(const Manifest& wide, std::span<const Manifest* 
   return best;
 }
 
-CheckpointChoices choices_among(const Manifests& manifests) {
+Manifests take_stand_ins(Manifests& manifests) {
   std::map<std::uint64_t, std::vector<const Manifest*>> slots;
   for (const auto& [place, manifest] : manifests) slots[slot_at(place)].push_back(&manifest);
-  CheckpointChoices choices{manifests, manifests};
+  Manifests stand_ins;
   for (const auto& [place, manifest] : manifests) {
-    const Manifest* narrow = narrow_stand_in(manifest, slots.at(slot_at(place)));
-    if (!narrow) continue;
-    choices.furthest.erase(narrow->slot);
-    choices.narrow.erase(place);
+    if (const Manifest* narrow = narrow_stand_in(manifest, slots.at(slot_at(place))))
+      stand_ins[narrow->slot] = *narrow;
   }
-  if (choices.narrow.size() == manifests.size()) choices.narrow.clear();
-  return choices;
+  for (const auto& [place, manifest] : stand_ins) manifests.erase(place);
+  return stand_ins;
 }
 
 }  // namespace harrow::schedule

@@ -16,11 +16,7 @@ Bytes bytes_in(const Manifest& manifest);
 // between two operations, and has at most half of the bytes and at least half of the steps.
 const Manifest* narrow_stand_in(const Manifest& wide, std::span<const Manifest* const> others);
 
-// What a new plan may take over from: all of a job's checkpoints but the stand-ins, or else all but
-// those that have one. The latter is empty if none has.
-struct CheckpointChoices {
-  Manifests furthest, narrow;
-};
-CheckpointChoices choices_among(const Manifests& manifests);
+// Takes them out of a plan's checkpoints.
+Manifests take_stand_ins(Manifests& manifests);
 
 }  // namespace harrow::schedule

@@ -17,11 +17,11 @@ TEST(NarrowCheckpoints, ANewPlanTakesTheFurthestOfEachRunOrElseTheNarrowOnes) {
   Manifests manifests;
   add(manifests, 0, 100, 4 * MiB);
   add(manifests, 1, 90, MiB);
-  EXPECT_THAT(choices_among(manifests).furthest, ElementsAre(Key(0), Key(1)));
-  EXPECT_THAT(choices_among(manifests).narrow, ElementsAre());
+  EXPECT_THAT(take_stand_ins(manifests), ElementsAre());
+  EXPECT_THAT(manifests, ElementsAre(Key(0), Key(1)));
   add(manifests, kPlaceStride, 80, MiB);
-  EXPECT_THAT(choices_among(manifests).furthest, ElementsAre(Key(0), Key(1)));
-  EXPECT_THAT(choices_among(manifests).narrow, ElementsAre(Key(1), Key(kPlaceStride)));
+  EXPECT_THAT(take_stand_ins(manifests), ElementsAre(Key(kPlaceStride)));
+  EXPECT_THAT(manifests, ElementsAre(Key(0), Key(1)));
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "ledger/ledger.h"
+#include "ledger/jobs/replanning.h"
 #include "schedule/messages.h"
 
 namespace harrow::schedule {
@@ -20,8 +20,17 @@ struct Heir {
 // None for a checkpoint that the new plan does without.
 using Heirs = std::map<CheckpointId, std::optional<Heir>>;
 
-// Rewrites the job's manifests as repair has left them, if they stay so. Throws Unavailable if
-// there is one that `heirs` does not know.
-Transaction passing_on(Ledger& ledger, const JobId& job, const Digest& plan, const Heirs& heirs);
+// The job goes on with `plan`. Its manifests are rewritten as repair has left them, if they stay
+// so. Throws Unavailable if there is one that `heirs` does not know.
+Transaction going_on_with(Ledger& ledger, const PlanWanted& wanted, const NewPlan& plan,
+                          const Heirs& heirs);
+
+// The job keeps its present plan, and begins `plan` beside it.
+Transaction beginning_beside(Ledger& ledger, const PlanWanted& wanted, const NewPlan& plan);
+
+// Likewise, but `plan` is another layout. It gets a copy of the sums, and the checkpoints that have
+// heirs, which must be stand-ins (narrow_checkpoint.h).
+Transaction stepping_back(Ledger& ledger, const PlanWanted& wanted, const NewPlan& plan,
+                          const Heirs& heirs);
 
 }  // namespace harrow::schedule

@@ -281,11 +281,21 @@ inline constexpr double kSlowRestoreRatio = 3;
 
 // --- Following the cluster
 
-// So many must live for any job to be planned.
-inline constexpr std::size_t kLeastNodesToFollow = 5;
+// So many must live for an accepted job to be planned, since its new files need as many holders.
+inline constexpr std::size_t kLeastNodesToFollow = 3;
 // A job that no longer fits waits this long for its nodes, which outlasts a restart of their
 // processes. With a lease and a restore, it then computes again within the promised minute.
 inline constexpr Seconds kPatienceForLostNodes{20};
+// If no plan is found it asks again after four times as long, and so on up to this, or as soon as
+// its cluster changes. Disks may have filled, or a search been unlucky.
+inline constexpr Seconds kLongestWaitAfterRefusal{3600};
+// A request that fails is repeated after a pause, which doubles up to this.
+inline constexpr Seconds kLongestPauseInAsking{30};
+// A job that has begun makes way for the planning of submissions for at most this long. That covers
+// a search on a reserved node, and leaves time to resume within the promised minute.
+inline constexpr Seconds kLongestPauseForPlanning{50};
+// It then keeps its nodes for this much longer than usual.
+inline constexpr Seconds kLeastRunAfterPlanning{10};
 // A job looks for a faster plan once its cluster has grown by this factor,
 inline constexpr double kGrowthToFollow = 1.5;
 // and no node has come for this long.

@@ -13,7 +13,7 @@ CommittedSums::CommittedSums(const NodeParts& parts, JobFiles& files, const JobI
       fetched_(parts.disk, 0) {}
 
 Content CommittedSums::record_of(std::uint64_t task) {
-  const std::string key = job_keys::sum(job_, task);
+  const std::string key = job_keys::sum(job_, files_.number_of(task));
   if (next_ == page_.size() || page_[next_].key != key) {
     page_ = ledger_.read_page({job_keys::sums(job_), key, kSumsPerPage}).entries;
     next_ = 0;

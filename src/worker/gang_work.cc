@@ -38,7 +38,7 @@ class GangWork {
         setup_(setup),
         mailbox_(mailbox),
         stop_(stop),
-        files_(parts, join_request.job, setup.members, stop) {}
+        files_(parts, join_request.job, setup.members, stop, setup.key_offset) {}
 
   // Ends only by throwing.
   void run() {

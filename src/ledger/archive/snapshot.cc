@@ -55,10 +55,12 @@ std::vector<std::string> input_keys_of(const Snapshot& snapshot) {
   const auto name = name_in(snapshot.subject, kJobKind);
   if (!name || snapshot.stage != kCreated) return {};
   const JobId job{*name};
-  std::vector plans{Digest::from_hex(snapshot.entries.at(job_keys::plan_hash(job)))};
+  std::set plans{Digest::from_hex(snapshot.entries.at(job_keys::plan_hash(job)))};
   if (const auto second = record_at<Fallback>(snapshot, job_keys::fallback(job))) {
-    plans.push_back(second->plan);
+    plans.insert(second->plan);
   }
+  const auto progress = record_at<Progress>(snapshot, job_keys::progress(job)).value_or(Progress{});
+  for (const Attempt& kept : progress.kept) plans.insert(kept.plan);
   std::vector<std::string> keys;
   if (record_at<JobRecord>(snapshot, job_keys::record(job)).value_or(JobRecord{}).submission) {
     keys.push_back(job_keys::submission_blob(job));

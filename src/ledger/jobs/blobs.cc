@@ -16,6 +16,11 @@ BlobEntry blob_entry_of(const Entry& entry) {
           .modified = entry.modified};
 }
 
+// So that the list of the most sums that a job can have fits a transaction.
+std::uint64_t short_name_of(const Digest& digest) {
+  return checksum(bytes_of(digest.hex()));
+}
+
 }  // namespace
 
 std::vector<BlobEntry> read_blobs_after(Ledger& ledger, const std::string& key, std::size_t limit) {
@@ -71,6 +76,28 @@ std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& 
                      .was_abandoned = parts[kUnaccepted] && !parts[kAccepting]});
   }
   return needs;
+}
+
+Put listing_sum_files(Ledger& ledger, const JobId& job) {
+  std::set<std::uint64_t> names;
+  ledger.scan(job_keys::sum_blobs(job), [&](const Entry& entry) {
+    names.insert(short_name_of(decode<BlobRecord>(entry.value).digest));
+  });
+  return {job_keys::dropped_sums(job), encode(names)};
+}
+
+std::set<Digest> dropped_sum_files(Ledger& ledger, const JobId& job,
+                                   const std::set<Digest>& files) {
+  const auto listed =
+      decode_entry<std::set<std::uint64_t>>(ledger.get(job_keys::dropped_sums(job)));
+  std::set<Digest> dropped;
+  for (const Digest& file : files) {
+    if (listed && listed->contains(short_name_of(file))) dropped.insert(file);
+  }
+  if (dropped.empty()) return {};
+  ledger.scan(job_keys::kBlobs + job.value + "/",
+              [&](const Entry& entry) { dropped.erase(decode<BlobRecord>(entry.value).digest); });
+  return dropped;
 }
 
 void trim_abandoned_jobs(Ledger& ledger, std::size_t most) {

@@ -40,6 +40,13 @@ struct BlobNeed {
 // For jobs of which some blob has been seen, in their order and in one read.
 std::vector<BlobNeed> read_blob_needs(Ledger& ledger, const std::vector<JobId>& jobs);
 
+// For the transaction that drops a plan's sums: it lists the files of all the job's sums, as they
+// are now. Nothing else tells a file that was dropped from one that is about to be committed.
+Put listing_sum_files(Ledger& ledger, const JobId& job);
+
+// Those of an unfinished job's `files` that are in that list, and that no record names any more.
+std::set<Digest> dropped_sum_files(Ledger& ledger, const JobId& job, const std::set<Digest>& files);
+
 // Keeps the records of the `most` newest abandoned jobs.
 void trim_abandoned_jobs(Ledger& ledger, std::size_t most);
 

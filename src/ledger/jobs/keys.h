@@ -134,12 +134,36 @@ inline std::string done_tasks(const JobId& job) {
   return work(job) + "done";
 }
 
+// A job that keeps the work of several plans numbers the tasks and checkpoints of each from its own
+// Following::key_offset. That takes these bits of the number.
+inline constexpr std::uint64_t kKeyOffsetUnit = std::uint64_t{1} << 40, kKeyOffsets = 1 << 16;
+
+inline std::uint64_t key_offset_in(std::uint64_t number) {
+  return number & (kKeyOffsets - 1) * kKeyOffsetUnit;
+}
+
+// It stands before such a number, so that all the keys of one plan can be deleted at once.
+inline std::string plan_tag(std::uint64_t number) {
+  const std::uint64_t offset = key_offset_in(number);
+  return offset == 0 ? "" : fmt::format("p{}-", offset / kKeyOffsetUnit);
+}
+
+// Of a sum, its blob or a checkpoint.
+inline std::uint64_t number_in(const std::string& key) {
+  return std::stoull(key.substr(key.find_last_not_of("0123456789") + 1));
+}
+
 inline std::string sums(const JobId& job) {
   return work(job) + "sum/";
 }
 
 inline std::string sum(const JobId& job, std::uint64_t task) {
-  return fmt::format("{}{:020}", sums(job), task);
+  return fmt::format("{}{}{:020}", sums(job), plan_tag(task), task);
+}
+
+// See listing_sum_files() in blobs.h.
+inline std::string dropped_sums(const JobId& job) {
+  return work(job) + "dropped-sums";
 }
 
 // See worker/saved_totals.h.
@@ -152,7 +176,7 @@ inline std::string checkpoints(const JobId& job) {
 }
 
 inline std::string checkpoint(const JobId& job, std::uint64_t slot) {
-  return checkpoints(job) + std::to_string(slot);
+  return checkpoints(job) + plan_tag(slot) + std::to_string(slot);
 }
 
 // So does all that is under this one.
@@ -178,7 +202,7 @@ inline std::string sum_blobs(const JobId& job) {
 }
 
 inline std::string sum_blob(const JobId& job, std::uint64_t task) {
-  return sum_blobs(job) + std::to_string(task);
+  return sum_blobs(job) + plan_tag(task) + std::to_string(task);
 }
 
 inline std::string result_blob(const JobId& job) {

@@ -3,6 +3,7 @@
 #include "ledger/tunables.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/error.h"
 
@@ -20,6 +21,29 @@ JobShape JobShape::with_further_runs(std::uint32_t further) const {
   longer.runs += further;
   longer.work *= longer.work_of_runs() / work_of_runs();
   return longer;
+}
+
+Seconds Attempt::time_left() const {
+  const JobShape whole = whole_shape();
+  const double nodes =
+      std::min<double>(following.planned_for, 1.0 * whole.tasks() * whole.gang_size);
+  return share_left * whole.work / std::max(nodes, 1.0);
+}
+
+// Two plans may have been timed with different rates, so the times alone are not trusted.
+bool Attempt::has_overtaken(const Attempt& other) const {
+  return share_left <= other.share_left && time_left() <= other.time_left();
+}
+
+std::uint64_t Progress::slices_shown(const JobShape& shape, std::uint64_t slices) const {
+  const std::uint64_t counted = following.slices_counted;
+  if (counted == 0) return first_attempt.slices + slices;
+  return first_attempt.slices + static_cast<__uint128_t>(slices) * counted / shape.slices;
+}
+
+std::uint64_t Progress::steps_shown(std::uint64_t steps) const {
+  const double weight = following.step_weight;
+  return first_attempt.steps + (weight == 1 ? steps : std::llround(steps * weight));
 }
 
 void JobCosts::add(const JobCosts& more) {

@@ -126,17 +126,16 @@ struct PlanNeed {
   enum class Cause {
     kDoubt,     // All runs were made, and the result would be inexact.
     kOutdated,  // This release does not run its plan: see migration/older_plans.h.
-    kShrunk,    // It no longer fits its cluster, and wants to keep its work.
-    kStranded,  // Likewise, but it cannot, and begins again.
-    kGrown,     // It could use more nodes than its plan does, and keeps its work.
+    kShrunk,    // It no longer fits its cluster.
+    kStranded,  // The same. Only format 9 writes it, for a job that it would begin again.
+    kGrown,     // It could use more nodes than its plan does.
   };
 
   Cause cause = Cause::kDoubt;
   PlanConstraints constraints;  // All of them, also those that the present plan has.
   ClusterSize cluster;          // That it follows. It then has the present plan's constraints.
 
-  bool follows_cluster() const { return keeps_work() || cause == Cause::kStranded; }
-  bool keeps_work() const { return cause == Cause::kShrunk || cause == Cause::kGrown; }
+  bool follows_cluster() const { return cause != Cause::kDoubt && cause != Cause::kOutdated; }
 
   bool operator==(const PlanNeed&) const = default;
 };
@@ -196,6 +195,25 @@ struct FirstAttempt {
   bool operator==(const FirstAttempt&) const = default;
 };
 
+// One of the plans of a job that follows its cluster, and how far its saved work has come.
+struct Attempt {
+  Digest plan;
+  JobShape shape = JobShape();  // These five are as in its job's record.
+  std::optional<Seconds> predicted_time;
+  std::string disk_warning;
+  Following following;
+  std::optional<PlanConstraints> if_in_doubt;
+  std::vector<std::uint32_t> further_runs;  // These two are as in Progress.
+  std::uint64_t first_task = 0;
+  double share_left = 1;
+
+  JobShape whole_shape() const { return shape.with_further_runs(further_runs.size()); }
+  Seconds time_left() const;  // On the nodes that it was made for.
+  bool has_overtaken(const Attempt& other) const;
+
+  bool operator==(const Attempt&) const = default;
+};
+
 // Work that was lost to failures is counted too.
 struct JobCosts {
   double flops = 0;
@@ -253,6 +271,11 @@ struct Progress {
   std::set<std::pair<Epoch, std::uint64_t>> being_read;
   std::optional<PlanNeed> need;  // While there is one, `trouble` says why it is not yet met.
   FollowingHistory following;
+  std::vector<Attempt> kept;  // Its other plans, whose work the present one has not overtaken.
+
+  // What clients see, if so many of the present plan's are done.
+  std::uint64_t slices_shown(const JobShape& shape, std::uint64_t slices) const;
+  std::uint64_t steps_shown(std::uint64_t steps) const;
 
   bool operator==(const Progress&) const = default;
 };
@@ -269,7 +292,7 @@ struct Waits {
 };
 
 // Steps are counted within the gang's range, after the invariant ones. For a job of one range that
-// is the scale of `steps_done`.
+// is the scale of `steps_done`, unless it has followed its cluster.
 struct GangStatus {
   Epoch epoch;
   std::vector<NodeId> members;
@@ -348,9 +371,10 @@ struct Demand {
   std::optional<WallTime> held_up_since;
   Bytes least_disk = 0;  // A node with a smaller disk is of no use for the work that is left.
   std::optional<WallTime> saved_in_stint;  // The Loan::running_since of a trial that saved work.
-  bool lacks_input = false;  // It rests because no live holder has its network, or its plan.
-  bool restoring = false;    // A gang that replaces a broken one has yet to compute anything.
-  bool awaits_plan = false;  // It rests because it has stopped for another plan.
+  bool lacks_input = false;   // It rests because no live holder has its network, or its plan.
+  bool restoring = false;     // A gang that replaces a broken one has yet to compute anything.
+  bool awaits_plan = false;   // It rests because it has stopped for another plan.
+  std::vector<Attempt> kept;  // As in Progress.
 
   bool operator==(const Demand&) const = default;
 };
@@ -429,6 +453,7 @@ struct Loan {
   // a coordinator began. See allocator/coordinator_places.h.
   std::optional<WallTime> offered_at;
   WallTime turn_at{};
+  std::set<Digest> fitting_plans;  // Those of Demand::kept that the live nodes would hold.
 
   // The nodes that may be computing for the job: those lent, and those not yet given back.
   std::set<NodeId> nodes_out() const;

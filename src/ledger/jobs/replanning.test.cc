@@ -47,7 +47,7 @@ TEST_F(NeedOfAPlan, IsEndedByOneTransactionOnly) {
   const PlanWanted read = wanted();
   ASSERT_TRUE(ledger_.commit(replacing_plan(read, plan_)).committed());
   EXPECT_FALSE(ledger_.commit(replacing_plan(read, plan_)).committed());
-  EXPECT_FALSE(ledger_.commit(refusing_plan(read, "")).committed());
+  EXPECT_FALSE(ledger_.commit(refusing_plan(read, Refused("no"))).committed());
   EXPECT_FALSE(read_plan_wanted(ledger_, job_));
   EXPECT_FALSE(ledger_.get(job_keys::sum(job_, 0)));
   EXPECT_EQ(status().record.owner, "ann");
@@ -56,10 +56,33 @@ TEST_F(NeedOfAPlan, IsEndedByOneTransactionOnly) {
 }
 
 TEST_F(NeedOfAPlan, ThatNoPlanMeetsLeavesTheSumsAndIsNotRaisedAgain) {
-  ASSERT_TRUE(ledger_.commit(refusing_plan(wanted(), "")).committed());
+  ASSERT_TRUE(ledger_.commit(refusing_plan(wanted(), Refused("no"))).committed());
   EXPECT_TRUE(ledger_.get(job_keys::sum(job_, 0)));
   EXPECT_FALSE(status().progress.need);
   EXPECT_FALSE(status().record.submission->if_in_doubt);
+}
+
+TEST_F(NeedOfAPlan, IsNeverEndedByACauseThatMayPass) {
+  EXPECT_THROW(refusing_plan(wanted(), NotNow("a planner has crashed")), Bug);
+}
+
+TEST_F(NeedOfAPlan, ThatFollowsTheClusterDeletesNoWork) {
+  PlanWanted read = wanted();
+  for (const auto cause : {PlanNeed::Cause::kShrunk, PlanNeed::Cause::kStranded}) {
+    read.progress.need = {cause};
+    EXPECT_THROW(replacing_plan(read, plan_), Bug);
+  }
+  const Attempt old{.shape = {.work = Seconds{100}}, .share_left = 0.5};
+  Attempt fresh{.shape = {.work = Seconds{200}}, .following = {.key_offset = 1}, .share_left = 0.3};
+  Transaction change;
+  EXPECT_THROW(dropping_overtaken(job_, old, fresh, change), Bug);
+  fresh.share_left = 0.2;
+  dropping_overtaken(job_, old, fresh, change);
+  const std::string own = job_keys::sum(job_, job_keys::kKeyOffsetUnit);
+  change.puts = {{own, encode(Content{})}};
+  ledger_.commit(change);
+  EXPECT_FALSE(ledger_.get(job_keys::sum(job_, 0)));
+  EXPECT_TRUE(ledger_.get(own));
 }
 
 TEST_F(NeedOfAPlan, OfAnOutdatedOneCountsOnlyWhatWasDoneOrFailsTheJob) {
@@ -70,7 +93,7 @@ TEST_F(NeedOfAPlan, OfAnOutdatedOneCountsOnlyWhatWasDoneOrFailsTheJob) {
       carried_over(read.progress, read.record.shape, plan_.stored.record.shape).first_attempt;
   EXPECT_EQ(earlier.steps, 12);
   EXPECT_EQ(earlier.runs, 0);
-  ASSERT_TRUE(ledger_.commit(refusing_plan(read, "it is too large")).committed());
+  ASSERT_TRUE(ledger_.commit(refusing_plan(read, Refused("it is too large"))).committed());
   EXPECT_EQ(status().state, JobState::kFailed);
   EXPECT_THAT(status().reason, testing::HasSubstr("it is too large"));
 }

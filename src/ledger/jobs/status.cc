@@ -82,7 +82,11 @@ void describe_unfinished(JobStatus& status, Parts parts) {
     if (status.reason.empty()) status.reason = status.progress.breaks.complaint();
     if (status.reason.empty()) status.reason = status.progress.unsaved;
     if (status.reason.empty()) status.reason = status.record.disk_warning;
-    if (status.reason.empty()) status.reason = status.progress.following.began_again;
+    if (status.reason.empty() && !status.progress.kept.empty()) {
+      status.reason = fmt::format(
+          "it keeps the work of its plan for {} nodes, until its present plan has overtaken that",
+          status.progress.kept.back().following.planned_for);
+    }
     const std::optional<StoredSubmission>& submission = status.record.submission;
     if (status.reason.empty() && submission && submission->constraints.wide)
       status.reason = "it goes on in wide arithmetic, since doubles have lost its digits";

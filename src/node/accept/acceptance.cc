@@ -191,9 +191,9 @@ PlannedJob Acceptance::lay_out_again(const PlanWanted& wanted, const JobPlanner:
   upload.checksum = wanted.record.submission.value().checksum;
   upload.caller.owner = wanted.record.owner;
   const Quarantine quarantine(parts_.ledger, config_.id, upload);
-  const auto manifests = schedule::read_manifests(parts_.ledger, wanted.record.id);
-  return planner_.lay_out_again(running, manifests, wanted.need(), request, folder,
-                                std::move(stop));
+  const auto manifests =
+      schedule::read_manifests(parts_.ledger, wanted.record.id, wanted.key_offset());
+  return planner_.lay_out_again(running, manifests, wanted, request, folder, std::move(stop));
 } catch (const TooLarge& refusal) {
   refer_to_larger_node(parts_.ledger, request, config_.memory_cap, refusal);
   throw;

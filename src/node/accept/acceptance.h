@@ -36,6 +36,8 @@ class Acceptance {
 
   void with_submission(const Upload& upload, Ledger& ledger, std::stop_token stop,
                        const Work& work);
+  PlannedJob meet_need(const PlanWanted& wanted, const Upload& request, schedule::JobFiles& files,
+                       const Path& folder, std::stop_token stop);
   PlannedJob plan_submission(const PlanWanted& wanted, const Upload& request,
                              schedule::JobFiles& files, const Path& folder, std::stop_token stop);
   PlannedJob migrate(const JobPlanner::OlderJob& older, const Upload& request, const Path& folder,

@@ -12,17 +12,19 @@
 #include "node/config.h"
 #include "node/tunables.h"
 #include "schedule/peers.h"
+#include "schedule/tunables.h"
 
 namespace harrow {
 namespace {
 
 // Nodes that are being drained make no plans, and count as absent, unless too few others live. One
 // that has also been stopped is taken to be retired.
-std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self) {
+std::vector<NodeStatus> nodes_to_plan_for(std::vector<NodeStatus> nodes, const NodeId& self,
+                                          std::size_t least) {
   const auto drains = [](const NodeStatus& node) { return node.profile.draining; };
   const auto stays = [&](const NodeStatus& node) { return node.alive && !drains(node); };
   const auto is_self = [&](const NodeStatus& node) { return node.profile.id == self; };
-  if (std::cmp_less(std::ranges::count_if(nodes, stays), kLeastNodes)) return nodes;
+  if (std::cmp_less(std::ranges::count_if(nodes, stays), least)) return nodes;
   if (const auto own = std::ranges::find_if(nodes, is_self); own != nodes.end() && drains(*own)) {
     throw Unavailable("this node is being drained; try another");
   }
@@ -86,21 +88,23 @@ ClusterCensus take_census(const NodeParts& parts, const NodeId& self, CensusFor 
   std::vector<NodeProfile> known, live;
   std::vector<Peer> unlisted;
   const std::vector<NodeStatus> nodes = read_census(parts.ledger);
+  const bool is_new = job == CensusFor::kNewJob;
+  const std::size_t least = is_new ? kLeastNodes : schedule::kLeastNodesToFollow;
   std::set<NodeId> only_drained;
   for (const NodeStatus& node : nodes) {
     if (node.alive && node.profile.draining) only_drained.insert(node.profile.id);
   }
-  for (NodeStatus& node : nodes_to_plan_for(nodes, self)) {
+  for (NodeStatus& node : nodes_to_plan_for(nodes, self, least)) {
     if (!node.alive && !only_drained.contains(node.profile.id)) {
       unlisted.push_back(peer_of(node.profile));
     }
     if (node.alive) live.push_back(node.profile);
     known.push_back(std::move(node.profile));
   }
-  require_settled(parts.client, live.size(), unlisted);
-  if (live.size() < kLeastNodes) {
-    if (job == CensusFor::kAcceptedJob)
-      throw Unavailable("planning takes {} live nodes, but there are {}", kLeastNodes, live.size());
+  if (is_new || live.size() >= kLeastNodes) require_settled(parts.client, live.size(), unlisted);
+  if (live.size() < least) {
+    if (!is_new)
+      throw Unavailable("planning takes {} live nodes, but there are {}", least, live.size());
     throw Refused("a job must survive two failures, which takes {} live nodes, but there are {}",
                   kLeastNodes, live.size());
   }

@@ -35,6 +35,7 @@ struct ClusterCensus {
   DiskSizes disk_sizes;
   ClusterDisks disks;
   Bytes blob_capacity = 0;
+  std::size_t unfinished_jobs = 0;  // Only counted for a job that goes on from its checkpoints.
 };
 
 // The machines on which a gang of this size would run.

@@ -2,9 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ctime>
 #include <numeric>
 #include <ranges>
 
+#include "base/version.h"
 #include "node/tunables.h"
 #include "prepare/going_on.h"
 #include "prepare/planning.h"
@@ -20,25 +22,24 @@ using schedule::Manifest;
 constexpr double kMostGrowthOfWork = 10;
 constexpr Seconds kHarmlessTime{60};
 
-// A run may have several, of which any will do. Returns those that are kept.
-std::set<CheckpointId> keep_checkpoints(GoingOn& going_on, const schedule::Manifests& manifests) {
-  std::set<CheckpointId> kept;
-  std::map<std::uint64_t, bool> is_served;  // By slot.
-  for (const auto& [place, manifest] : manifests) {
-    const GoingOn::Fate fate = going_on.keep(manifest.position);
-    if (fate == GoingOn::Fate::kKept) kept.insert(manifest.id);
-    is_served[schedule::slot_at(place)] |= fate != GoingOn::Fate::kUnusable;
-  }
-  if (std::ranges::count(std::views::values(is_served), false) > 0)
-    throw Refused("its checkpoint lies within an operation, where no other plan can take over");
-  return kept;
+// A new layout makes again the small tensors of a checkpoint, and a stretch of parts that was under
+// way. If that is more than this share of a run, the old plan is kept.
+constexpr double kMostShareRedone = 0.05;
+
+// Of one run, which may have several checkpoints.
+struct Shares {
+  double done = 0, kept = 0;
+};
+
+// A job that grows must be able to go back to the nodes that it had, and to run beside the others.
+Bytes memory_to_keep_within(const PlanWanted& wanted, const ClusterCensus& census) {
+  const ClusterSize live = size_of(census.live);
+  const Rank had = wanted.record.submission.value().following.value().planned_for;
+  const Rank share = live.nodes / std::max<std::size_t>(census.unfinished_jobs, 1);
+  return live.memory / live.nodes * std::max(wanted.record.shape.min_nodes, std::min(had, share));
 }
 
-Plan plan_from(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
-               const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
-               std::stop_token stop) {
-  GoingOn going_on(old, leaves);
-  const std::set<CheckpointId> kept = keep_checkpoints(going_on, manifests);
+Plan lay_out_for(const GoingOn& going_on, const ClusterCensus& census, std::stop_token stop) {
   const auto make = [&](const ClusterProfile& profile) {
     return going_on.plan_for(profile, {kTimeToLayOutAgain, stop});
   };
@@ -49,24 +50,111 @@ Plan plan_from(Plan& old, const LeafFile& leaves, const schedule::Manifests& man
   planning.profile_for = [&](Rank gang_size) { return gang_profile(census, gang_size); };
   planning.rates_measured = census.rates.known();
   planning.disks = census.disks;
-  plan = finish_plan(
+  return finish_plan(
       std::move(plan), [](const Plan& one) { return one.checks; }, {}, planning);
+}
 
-  heirs.clear();
-  for (const Manifest& manifest : std::views::values(manifests)) {
-    std::optional<schedule::Heir>& heir = heirs[manifest.id];
-    if (!kept.contains(manifest.id)) continue;
-    Bequest passed = going_on.pass_on({manifest.position, manifest.inheritance}, plan);
+// Sets the heirs of those checkpoints that it takes over. `runs` is by slot.
+Plan plan_from(const Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
+               const PlanWanted& wanted, const ClusterCensus& census, schedule::Heirs& heirs,
+               std::map<std::uint64_t, Shares>& runs, std::stop_token stop) {
+  GoingOn going_on(old, leaves);
+  if (!wanted.progress.further_runs.empty()) going_on.keep_runs();
+  if (wanted.need().cause == PlanNeed::Cause::kGrown)
+    going_on.keep_within(memory_to_keep_within(wanted, census));
+  std::vector<const Manifest*> kept;
+  runs.clear();
+  for (const auto& [place, manifest] : manifests) {
+    if (going_on.keep(manifest.position)) kept.push_back(&manifest);
+    Shares& run = runs[schedule::slot_at(place)];
+    run = {std::max(run.done, going_on.share_done(manifest.position)),
+           std::max(run.kept, going_on.share_kept(manifest.position))};
+  }
+  for (const auto& [slot, run] : runs) {
+    if (wanted.need().cause != PlanNeed::Cause::kGrown && run.done - run.kept > kMostShareRedone) {
+      throw Refused(
+          "its checkpoint lies within an operation or a stretch of parts, where no other plan can "
+          "take over");
+    }
+  }
+  Plan plan = lay_out_for(going_on, census, std::move(stop));
+  schedule::Heirs found;
+  for (const Manifest* manifest : kept) {
+    Bequest passed = going_on.pass_on({manifest->position, manifest->inheritance}, plan);
     const std::uint64_t step = count_steps(plan.program, 0, passed.position.operation);
-    heir = {passed.position, step, std::move(passed.inheritance.value())};
+    found[manifest->id] = {passed.position, step, std::move(passed.inheritance.value())};
   }
-  if (need.cause == PlanNeed::Cause::kGrown) {
-    retime(old, gang_profile(census, old.gang_size));
-    const double share = plan.prediction.time / old.prediction.time;
-    if (share > schedule::kMostTimeOfFasterPlan)
-      throw Refused("another layout would take {:.0f}% of the time of its own", 100 * share);
-  }
+  for (auto& [id, heir] : found) heirs[id] = std::move(heir);
   return plan;
+}
+
+// One that has lost its proof or its bound still begins with one run, but will need a check.
+bool needs_further_run(const Plan& plan) {
+  return plan.checks.assurance == Assurance::kMeasured && plan.checks.first_runs == 1 &&
+         !plan.norm_proof && !plan.certificate;
+}
+
+// What it cannot take over must be overtaken.
+void require_faster(const Plan& plan, const Plan& old,
+                    const std::map<std::uint64_t, Shares>& runs) {
+  const bool adds_run = needs_further_run(plan) && !needs_further_run(old);
+  const double time = (1 + adds_run) * plan.prediction.time / old.prediction.time;
+  if (time > schedule::kMostTimeOfFasterPlan)
+    throw Refused("another layout would take {:.0f}% of the time of its own", 100 * time);
+  for (const auto& [slot, run] : runs) {
+    if (time * (1 - run.kept / (1 + adds_run)) >
+        schedule::kMostTimeOfFasterPlan * (1 - run.done + kMostShareRedone))
+      throw NotNow("another layout could take over too little from the place of its checkpoint");
+  }
+}
+
+// Whether that cluster had more nodes of some size or above than this one knows.
+bool lacks_some_of(const ClusterCensus& census, const FormerCluster& former) {
+  const std::vector<Bytes>& caps = census.known.caps;
+  std::ptrdiff_t had = 0;
+  for (const auto& [cap, nodes] : former.nodes_by_cap | std::views::reverse) {
+    had += nodes;
+    if (caps.end() - std::ranges::lower_bound(caps, cap) < had) return true;
+  }
+  return false;
+}
+
+// A plan is then made as if these nodes all lived, and none were drained.
+void count_as_live(ClusterCensus& census, ClusterView nodes) {
+  DiskSizes& disks = census.disk_sizes;
+  disks.all.resize(std::max(disks.all.size(), nodes.caps.size()), std::ranges::max(disks.all));
+  disks.present = disks.all.size();
+  census.live = census.known = std::move(nodes);
+}
+
+ClusterView view_of_former(const FormerCluster& former, const Rates& rates) {
+  std::vector<NodeProfile> nodes;
+  for (const auto& [cap, count] : former.nodes_by_cap) {
+    for (Rank i = 0; i < count; ++i) {
+      NodeProfile& node = nodes.emplace_back();
+      node.host = std::to_string(nodes.size());
+      node.memory_cap = cap;
+      node.host_cores = node.threads = former.threads;
+    }
+  }
+  return view_of(nodes, rates);
+}
+
+// A search has its time by the clock, so a node that was held up may have found little.
+void prepare_unhindered(const Prepare& prepare, const AdjustCensus& adjust) {
+  constexpr double kLeastShareOfACore = 0.1;
+  constexpr Seconds kNoticeableTime{5};
+  const auto began = Clock::now();
+  const std::clock_t ticks = std::clock();
+  try {
+    prepare(adjust);
+  } catch (const TooLarge&) {
+    throw;
+  } catch (const Refused& refusal) {
+    const Seconds took = Clock::now() - began, used{1.0 * (std::clock() - ticks) / CLOCKS_PER_SEC};
+    if (took < kNoticeableTime || used > kLeastShareOfACore * took) throw;
+    throw NotNow("this node was held up while it planned, and found that {}", refusal.what());
+  }
 }
 
 }  // namespace
@@ -82,29 +170,29 @@ FormerCluster outline_of(const ClusterView& cluster) {
   return outline;
 }
 
-bool lacks_some_of(const ClusterCensus& census, const FormerCluster& former) {
-  const std::vector<Bytes>& caps = census.known.caps;
-  std::ptrdiff_t had = 0;
-  for (const auto& [cap, nodes] : former.nodes_by_cap | std::views::reverse) {
-    had += nodes;
-    if (caps.end() - std::ranges::lower_bound(caps, cap) < had) return true;
-  }
-  return false;
-}
-
-void count_as_absent(ClusterCensus& census, const FormerCluster& former) {
-  std::vector<NodeProfile> nodes;
-  for (const auto& [cap, count] : former.nodes_by_cap) {
-    for (Rank i = 0; i < count; ++i) {
-      NodeProfile& node = nodes.emplace_back();
-      node.host = std::to_string(nodes.size());
-      node.memory_cap = cap;
-      node.host_cores = node.threads = former.threads;
+void prepare_for_any_cluster(const Prepare& prepare, const FormerCluster& former) {
+  std::vector<ClusterView> larger;
+  bool had_larger_node = false;
+  AdjustCensus adjust = [&](const ClusterCensus& census) {
+    if (lacks_some_of(census, former)) {
+      larger.push_back(view_of_former(former, census.rates.for_search()));
+      had_larger_node = larger.back().caps.back() > census.known.caps.back();
     }
+    if (census.live.caps != census.known.caps) larger.push_back(census.known);
+  };
+  while (true) {
+    try {
+      return prepare_unhindered(prepare, adjust);
+    } catch (const NotNow&) {
+      throw;
+    } catch (const Refused& refusal) {
+      if (larger.empty() && had_larger_node && dynamic_cast<const TooLarge*>(&refusal))
+        throw NotNow("{}; it waits for a node like those that accepted it", refusal.what());
+      if (larger.empty()) throw;
+    }
+    adjust = [nodes = larger.back()](ClusterCensus& census) { count_as_live(census, nodes); };
+    larger.pop_back();
   }
-  census.known = view_of(nodes, census.rates.for_search());
-  std::vector<Bytes>& disks = census.disk_sizes.all;
-  if (disks.size() < nodes.size()) disks.resize(nodes.size(), std::ranges::max(disks));
 }
 
 void keep_to_live_nodes(ClusterCensus& census, const PlanNeed& need) {
@@ -122,23 +210,32 @@ void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed
       fresh.work / old.work);
 }
 
-Plan plan_to_go_on(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
-                   const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
-                   std::stop_token stop) {
-  const auto [furthest, narrow] = schedule::choices_among(manifests);
-  const auto go_on_from = [&](const schedule::Manifests& chosen) {
-    Plan plan = plan_from(old, leaves, chosen, need, census, heirs, stop);
-    for (const Manifest& manifest : std::views::values(manifests)) heirs.try_emplace(manifest.id);
-    return plan;
-  };
+Plan plan_to_go_on(Plan& old, const LeafFile& leaves, schedule::Manifests manifests,
+                   const PlanWanted& wanted, const ClusterCensus& census, Handing& handing,
+                   const ProveAgain& prove, std::stop_token stop) {
+  if (!can_hand_over(old)) throw Refused("no other layout can take over the work of its plan");
+  handing = {Handing::Kind::kAll};
+  for (const Manifest& manifest : std::views::values(manifests)) handing.heirs[manifest.id];
+  const schedule::Manifests stand_ins = schedule::take_stand_ins(manifests);
+  const bool has_grown = wanted.need().cause == PlanNeed::Cause::kGrown;
+  std::map<std::uint64_t, Shares> runs;
+  Plan plan;
   try {
-    return go_on_from(furthest);
+    plan = plan_from(old, leaves, manifests, wanted, census, handing.heirs, runs, stop);
   } catch (const Refused& refusal) {
-    if (need.cause != PlanNeed::Cause::kShrunk || narrow.empty()) throw;
-    spdlog::info("job {}: it falls back on its last narrow checkpoint, since {}",
-                 narrow.begin()->second.id.job, refusal.what());
+    if (has_grown) throw NotNow("{}", refusal.what());
+    if (stand_ins.empty() || active_format() < kFormatOfKeptPlans) throw;
+    spdlog::info("job {}: it tries its last narrow checkpoint, since {}", wanted.record.id,
+                 refusal.what());
+    handing.kind = Handing::Kind::kStandIns;
+    plan = plan_from(old, leaves, stand_ins, wanted, census, handing.heirs, runs, stop);
   }
-  return go_on_from(narrow);
+  if (plan.checks.audited) plan.norm_proof = prove(plan);
+  if (has_grown) {
+    retime(old, gang_profile(census, old.gang_size));
+    require_faster(plan, old, runs);
+  }
+  return plan;
 }
 
 }  // namespace harrow

@@ -13,25 +13,44 @@ namespace harrow {
 ClusterSize size_of(const ClusterView& cluster);
 FormerCluster outline_of(const ClusterView& cluster);
 
-// Whether that cluster had more nodes of some size or above than this one knows.
-bool lacks_some_of(const ClusterCensus& census, const FormerCluster& former);
-// A plan that does not fit the live nodes is then made for those.
-void count_as_absent(ClusterCensus& census, const FormerCluster& former);
+using AdjustCensus = std::function<void(ClusterCensus&)>;
+using Prepare = std::function<void(const AdjustCensus&)>;  // Plans for the census, once adjusted.
+
+// For a job whose present plan cannot give the answer, so that a refusal is final. It throws a
+// plain Refused only if that holds for the live nodes, for all known ones, and for the cluster that
+// accepted the job. A plan for either of the latter waits for such a cluster.
+void prepare_for_any_cluster(const Prepare& prepare, const FormerCluster& former);
 
 // For a need that follows the cluster, which only a plan that can run now meets. Throws Unavailable
 // if nodes have gone since, because a refusal would be remembered for the cluster that had them.
 void keep_to_live_nodes(ClusterCensus& census, const PlanNeed& need);
 
-// A job that begins again keeps its new plan when the nodes return. So this throws Refused if that
-// plan is far more work than the one that it waits with.
+// Throws Refused if a fresh plan is so much more work than the one that the job waits with that it
+// would hold the nodes that are left to little purpose.
 void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed& need);
 
-// Another layout of `old`, which takes over its checkpoints as `heirs` then says. Throws Refused if
-// none fits, if a run would lose its work, or if a need for more speed is not met. It changes only
-// the times of `old`. If a cluster that has shrunk cannot take the furthest checkpoints, it goes on
-// from their narrow stand-ins.
-Plan plan_to_go_on(Plan& old, const LeafFile& leaves, const schedule::Manifests& manifests,
-                   const PlanNeed& need, const ClusterCensus& census, schedule::Heirs& heirs,
-                   std::stop_token stop);
+// What a new plan takes over from a job's present one.
+struct Handing {
+  enum class Kind {
+    kNothing,
+    kAll,       // It is another layout.
+    kStandIns,  // Likewise, but the furthest checkpoints stay with the present plan.
+  };
+
+  Kind kind = Kind::kNothing;
+  schedule::Heirs heirs;
+};
+
+using ProveAgain = std::function<std::optional<NormProof>(const Plan&)>;
+
+// Another layout of `old`, which is the plan of `wanted`, and has these checkpoints. It changes
+// only the times of `old`.
+//
+// For a cluster that has shrunk, it throws Refused if none fits or can take the work over. For one
+// that has grown, it throws Refused if none is much faster, and NotNow if the checkpoints are in
+// the way.
+Plan plan_to_go_on(Plan& old, const LeafFile& leaves, schedule::Manifests manifests,
+                   const PlanWanted& wanted, const ClusterCensus& census, Handing& handing,
+                   const ProveAgain& prove, std::stop_token stop);
 
 }  // namespace harrow

@@ -1,6 +1,7 @@
 #include "node/accept/planning_memory.h"
 
 #include "base/machine/machine.h"
+#include "ledger/jobs/not_now.h"
 #include "node/tunables.h"
 #include "plan/memory_bound.h"
 
@@ -77,7 +78,7 @@ void PlanningMemory::explain(const Breach& breach) const {
     throw Unavailable("this node had to stop planning; try another node");
   }
   if (breach.kind == Breach::Kind::kTime) {
-    throw Refused(
+    throw NotNow(
         "planning was given up after {:.0f} s of processor time; ask for more with "
         "planning_seconds, or give an order or a smaller network",
         allowed_.count());

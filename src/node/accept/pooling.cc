@@ -33,12 +33,6 @@ ClusterProfile pool(std::vector<NodeProfile> nodes, Bytes least_cap, const Rates
   return pooled;
 }
 
-bool holds(const std::vector<Bytes>& caps, const JobShape& shape) {
-  schedule::GangCapacity all(shape);
-  for (const Bytes cap : caps) all.add(cap);
-  return all.holds_job();
-}
-
 // `caps` ascend.
 std::vector<Bytes> without_largest(std::vector<Bytes> caps) {
   caps.resize(caps.size() - std::min<std::size_t>(caps.size(), kSpareNodes));
@@ -97,6 +91,12 @@ std::optional<Plan> try_pooled(const ClusterView& cluster, const PlanFor& plan_f
 }
 
 }  // namespace
+
+bool holds(const std::vector<Bytes>& caps, const JobShape& shape) {
+  schedule::GangCapacity all(shape);
+  for (const Bytes cap : caps) all.add(cap);
+  return all.holds_job();
+}
 
 ClusterView view_of(const std::vector<NodeProfile>& nodes, const Rates& rates) {
   ClusterView view{.even = profile_of(nodes, rates)};

@@ -33,6 +33,8 @@ using PlanWith = std::function<Plan(const ClusterProfile&, const PlanOptions&)>;
 Plan with_nodes_to_spare(Plan plan, const ClusterView& cluster, PlanOptions options,
                          const PlanWith& make);
 
+bool holds(const std::vector<Bytes>& caps, const JobShape& shape);
+
 // None if nodes with these caps could hold the job after any two failures.
 std::optional<std::string> spare_nodes_warning(const JobShape& shape, std::vector<Bytes> caps);
 

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/confinement.h"
+#include "ledger/jobs/not_now.h"
 #include "node/crash_trace.h"
 #include "node/tunables.h"
 
@@ -80,7 +81,7 @@ std::string Quarantine::key_of(const Upload& upload) {
 Quarantine::Quarantine(Ledger& ledger, const NodeId& self, const Upload& upload) {
   const std::string key = key_of(upload);
   if (const std::optional<Entry> victim = ledger.get(key)) {
-    throw Refused(
+    throw NotNow(
         "node {} crashed while it planned this very submission, so no node takes it for {} "
         "minutes; that is a bug in Harrow, so please report it, with the network and the options",
         victim->value, kQuarantineTime / std::chrono::minutes(1));

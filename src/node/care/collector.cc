@@ -82,7 +82,28 @@ bool Collector::all_seem_to_go_on(const Copies& due) {
   return std::ranges::all_of(parts_.ledger.glance(keys), &std::optional<Entry>::has_value);
 }
 
+// A new plan may make a sum with the very same bytes, whose copy is then young.
+void Collector::remove_dropped_sums(const Copies& due) {
+  std::vector<std::string> keys;
+  for (const auto& [job, copies] : due) keys.push_back(job_keys::dropped_sums(job));
+  const Reads lists = parts_.ledger.glance(keys);
+  auto list = lists.begin();
+  for (const auto& [job, copies] : due) {
+    if (!*list++) continue;
+    std::set<Digest> files;
+    for (const LocalBlob& copy : copies) files.insert(copy.blob.digest);
+    const auto began = Clock::now();
+    const std::set<Digest> dropped = dropped_sum_files(parts_.ledger, job, files);
+    if (!dropped.empty()) require_durable(parts_.ledger);
+    for (const LocalBlob& copy : copies) {
+      if (dropped.contains(copy.blob.digest))
+        parts_.blobs.remove_if_older(copy.blob, kFirstCollectionAge + (Clock::now() - began));
+    }
+  }
+}
+
 void Collector::ask_about(const Copies& due) {
+  remove_dropped_sums(due);
   if (all_seem_to_go_on(due)) return;
   std::vector<JobId> jobs;
   for (const auto& [job, copies] : due) jobs.push_back(job);

@@ -33,6 +33,7 @@ class Collector {
   void collect_blobs();
   void collect_checkpoints();
   bool all_seem_to_go_on(const Copies& due);
+  void remove_dropped_sums(const Copies& due);
   void ask_about(const Copies& due);
   bool is_accounted_for(const JobId& job, const BlobNeed& need);
   bool disk_knows_better(const JobId& job, const BlobNeed& need);

@@ -25,8 +25,6 @@ constexpr double kLeastShareToKeep = 0.005;
 // A checkpoint in the middle of steps in parts keeps only what came before them. It is of use if
 // that is this share of its work.
 constexpr double kLeastShareKept = 0.5;
-// So much of a run may be given up with a whole checkpoint.
-constexpr double kNegligibleShare = 0.02;
 
 // Beyond this, a fresh plan with another order may well make up for beginning again.
 constexpr double kMostGrowthByParts = 4;
@@ -83,22 +81,26 @@ Relayout::Relayout(const Plan& old) : old_(old), lineage_(required_lineage(old))
 
 bool Relayout::keep(std::uint32_t operation) {
   std::vector<ValueId> values = whole_tensors_before(operation);
-  double kept = 0;
-  for (const ValueId id : values) kept += lineage_.seconds[lineage_.values[id].node];
-  if (values.empty() || kept < kLeastShareKept * seconds_before(operation)) return false;
+  if (values.empty() || share_of(values) < kLeastShareKept * share_before(operation)) return false;
   kept_[operation] = std::move(values);
   return true;
 }
 
-bool Relayout::is_early(std::uint32_t operation) const {
-  return seconds_before(operation) <= kNegligibleShare * lineage_.seconds.back();
+double Relayout::share_before(std::uint32_t operation) const {
+  double seconds = 0;
+  for (const Operation& one : old_.program.operations | std::views::take(operation))
+    seconds += one.seconds;
+  return seconds > 0 ? seconds / lineage_.seconds.back() : 0;
 }
 
-double Relayout::seconds_before(std::uint32_t operation) const {
+double Relayout::share_kept(std::uint32_t operation) const {
+  return kept_.contains(operation) ? share_of(kept_.at(operation)) : 0;
+}
+
+double Relayout::share_of(const std::vector<ValueId>& values) const {
   double seconds = 0;
-  for (const Operation& one : std::span(old_.program.operations).first(operation))
-    seconds += one.seconds;
-  return seconds;
+  for (const ValueId id : values) seconds += lineage_.seconds[lineage_.values[id].node];
+  return seconds > 0 ? seconds / lineage_.seconds.back() : 0;
 }
 
 // Those that are worth keeping, and of which none is made from another. After a multiply that
@@ -145,7 +147,8 @@ Plan Relayout::lay_out(const ClusterProfile& profile, const Deadline& deadline) 
   if (put_kept_work_first(fresh)) {
     const layout::Problem problem(old_.network, lineage_.path, {}, profile, {});
     layout::place_replicated_values(fresh.program);
-    const std::optional<Rank> fewest = layout::fewest_nodes(fresh.program, profile, profile.nodes);
+    const std::optional<Rank> fewest =
+        layout::fewest_nodes(fresh.program, profile, most_needed(profile));
     if (!fewest) throw Refused("its steps do not fit in the order in which it has begun them");
     fresh = layout::finish_plan(problem, {}, std::move(fresh.program), *fewest);
   }
@@ -156,6 +159,11 @@ Plan Relayout::lay_out(const ClusterProfile& profile, const Deadline& deadline) 
   return with_layout(old_, std::move(fresh));
 }
 
+Rank Relayout::most_needed(const ClusterProfile& profile) const {
+  if (!most_memory_ || !profile.memory) return profile.nodes;
+  return std::clamp<double>(std::round(1.0 * *most_memory_ / *profile.memory), 1, profile.nodes);
+}
+
 void Relayout::pin_in(layout::ModeTree& tree) const {
   const Program& program = old_.program;
   const auto pin = [&](ValueId id) { tree.pin(lineage_.values[id].node, program.values[id]); };
@@ -163,10 +171,12 @@ void Relayout::pin_in(layout::ModeTree& tree) const {
   if (!tree[tree.root()].modes.empty()) pin(program.result);
 }
 
-// If it does not fit as it is, ever more of its steps run in parts.
+// If it does not fit as it is, ever more of its steps run in parts. The clock only makes a layout
+// settle for a slower program, and is never the reason why none is found.
 Plan Relayout::lay_out_densely(const ClusterProfile& profile, const Deadline& deadline) const {
   const auto attempt = [&](std::span<const layout::Stretch> stretches) {
     layout::Problem problem(old_.network, lineage_.path, {}, profile, {}, stretches);
+    problem.most_needed = most_needed(profile);
     pin_in(problem.tree);
     return harrow::lay_out(problem, deadline);
   };
@@ -176,10 +186,10 @@ Plan Relayout::lay_out_densely(const ClusterProfile& profile, const Deadline& de
   layout::ModeTree tree(old_.network, lineage_.path, layout::ModeTable(old_.network, {}));
   pin_in(tree);
   const double node = layout::pool_elements(profile, old_.network.element);
-  double room = node * profile.nodes;
-  for (std::size_t layouts = 0; layouts < parts::kMostLayouts && !deadline.passed();) {
+  double room = node * most_needed(profile);
+  for (std::size_t layouts = 0; layouts < parts::kMostLayouts && !deadline.stopped();) {
     room *= parts::kLeanerShare;
-    if (!profile.memory || room < parts::kLeastShareOfCluster * node * profile.nodes) break;
+    if (!profile.memory || room < parts::kLeastShareOfCluster * node * most_needed(profile)) break;
     const auto found = parts::find_stretches(tree, {room, node}, kMostGrowthByParts);
     if (!found || found->program_bytes > parts::kProgramShareOfMemory * *profile.memory) break;
     if (found->all.empty()) continue;
@@ -193,7 +203,7 @@ Plan Relayout::lay_out_densely(const ClusterProfile& profile, const Deadline& de
 Plan Relayout::lay_out_in_sectors(const ClusterProfile& profile) const {
   std::optional<Plan> plan;
   if (const auto schedule = handover::schedule_of(old_, lineage_, kept_values()))
-    plan = lay_out_schedule(old_.network, *schedule, profile);
+    plan = lay_out_schedule(old_.network, *schedule, profile, most_needed(profile));
   if (!plan) throw Refused("in its present order, it does not fit {} nodes", profile.nodes);
   return std::move(*plan);
 }

@@ -24,8 +24,12 @@ class Relayout {
   // Asks the new program for a place that matches the one before this operation. False if too
   // little of the work before it could be kept.
   bool keep(std::uint32_t operation);
-  // Whether the work before it is too little to be missed.
-  bool is_early(std::uint32_t operation) const;
+  // Of a run's time: what lies before the operation, and the part of that which was kept.
+  double share_before(std::uint32_t operation) const;
+  double share_kept(std::uint32_t operation) const;
+
+  // However many nodes the new program can use, it must then fit a part with this much memory.
+  void keep_within(Bytes memory) { most_memory_ = memory; }
 
   // It has all that the old plan says of the job itself. Throws Refused if it does not fit.
   Plan lay_out(const ClusterProfile& profile, const Deadline& deadline) const;
@@ -40,9 +44,10 @@ class Relayout {
   const handover::Lineage& lineage() const { return lineage_; }
 
  private:
-  double seconds_before(std::uint32_t operation) const;
+  double share_of(const std::vector<ValueId>& values) const;
   std::vector<ValueId> whole_tensors_before(std::uint32_t operation) const;
   std::vector<ValueId> kept_values() const;
+  Rank most_needed(const ClusterProfile& profile) const;
   void pin_in(layout::ModeTree& tree) const;
   Plan lay_out_densely(const ClusterProfile& profile, const Deadline& deadline) const;
   Plan lay_out_in_sectors(const ClusterProfile& profile) const;
@@ -52,6 +57,7 @@ class Relayout {
 
   const Plan& old_;
   const handover::Lineage lineage_;
+  std::optional<Bytes> most_memory_;
   std::map<std::uint32_t, std::vector<ValueId>> kept_;  // By operation.
 };
 

@@ -54,9 +54,10 @@ std::vector<Multiply*> multiplies_of(Program& program) {
 
 // Spends memory that the plan's gang would leave idle on its multiplies' windows, so that more
 // links are busy at once.
-void widen_windows(Plan& plan, const ClusterProfile& profile) {
+void widen_windows(Plan& plan, const ClusterProfile& profile, Rank most_needed) {
   if (!profile.memory || plan.gang_size == 1 || !has_multiply(plan.program)) return;
-  const Rank most = std::max<Rank>(plan.min_nodes, kWidenedShareOfGang * plan.gang_size);
+  const Rank most = std::max<Rank>(
+      plan.min_nodes, std::min<Rank>(kWidenedShareOfGang * plan.gang_size, most_needed));
   const std::vector<Multiply*> multiplies = multiplies_of(plan.program);
   const auto elements = [&](ValueId id) { return whole_elements(plan.program.values[id]); };
   for (int doubling = 0; doubling < kWindowDoublings; ++doubling) {
@@ -101,7 +102,7 @@ Plan finish_plan(const Problem& problem, const Limits& limits, Program program, 
   whole.cores /= problem.share;
   leave_time_to_resume(plan, model, whole, problem.most_nodes);
   plan.gang_size = choose_gang();
-  if (limits.multiplies_matter) widen_windows(plan, profile);
+  if (limits.multiplies_matter) widen_windows(plan, profile, problem.most_needed);
   predict_all(plan, model, profile);
   plan.slices_per_range =
       slices_per_range(plan, problem.table, profile, model.slices_at_once(plan.gang_size));

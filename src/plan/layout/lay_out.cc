@@ -311,7 +311,7 @@ class Search {
                    double least_gain = kWorthwhileGain) {
     if (best_) ++builds_;
     const std::optional<Rank> min_nodes =
-        fewest_nodes(program, problem_.profile, problem_.most_nodes);
+        fewest_nodes(program, problem_.profile, problem_.most_needed);
     if (!min_nodes) return !best_ && miss_.note(program);
     const std::optional<Rank> aligned = aligned_gang(problem_, program, limits, *min_nodes);
     const Candidate candidate{limits, *min_nodes,

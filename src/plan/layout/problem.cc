@@ -15,6 +15,7 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
       share(options.share),
       fixed_gang(options.gang_size),
       most_nodes(fixed_gang.value_or(cluster.nodes)),
+      most_needed(most_nodes),
       environments(options.environments),
       outer_products(options.outer_products),
       snapshot_disk(options.snapshot_disk),

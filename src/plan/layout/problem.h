@@ -19,7 +19,8 @@ struct Problem {
   ClusterProfile profile;  // Has at least the nodes of a fixed gang.
   double share;            // Of the cluster's cores, which is all that `profile` has.
   std::optional<Rank> fixed_gang;
-  Rank most_nodes;                    // That a gang may have.
+  Rank most_nodes;                    // That a gang may have,
+  Rank most_needed;                   // and that the program may need. The caller may lower it.
   std::vector<Indices> environments;  // These three are as in PlanOptions.
   std::vector<std::uint32_t> outer_products;
   Bytes snapshot_disk;

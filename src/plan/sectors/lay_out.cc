@@ -236,7 +236,8 @@ class Search {
     const std::optional<Program> program = build(blocks, Use::kScored);
     if (!program) return std::nullopt;
     const ClusterProfile& profile = problem_.profile;
-    const std::optional<Rank> fewest = layout::fewest_nodes(*program, profile, problem_.most_nodes);
+    const std::optional<Rank> fewest =
+        layout::fewest_nodes(*program, profile, problem_.most_needed);
     if (!fewest) return std::nullopt;
     const CostModel model(*program, profile, problem_.runs);
     const Rank gang = problem_.fixed_gang ? *problem_.fixed_gang
@@ -285,7 +286,7 @@ class Search {
     measure_all(*program);
     program->workspace_elements = needed_workspace(*program, problem_.runs);
     const std::optional<Rank> fewest =
-        layout::fewest_nodes(*program, problem_.profile, problem_.most_nodes);
+        layout::fewest_nodes(*program, problem_.profile, problem_.most_needed);
     if (!fewest) return std::nullopt;
     Plan plan = layout::finish_plan(problem_, {}, std::move(*program), *fewest);
     Prediction& prediction = plan.prediction;
@@ -370,9 +371,10 @@ std::optional<Plan> with_best_tiles(const layout::Problem& problem, const Schedu
 }  // namespace sectors
 
 std::optional<Plan> lay_out_schedule(const Network& network, const sectors::Schedule& schedule,
-                                     const ClusterProfile& profile) try {
+                                     const ClusterProfile& profile, Rank most_needed) try {
   const sectors::Patience patience(sectors::kPatienceOfOneSchedule);
-  const layout::Problem problem(network, schedule.order.path, schedule.slicing, profile, {});
+  layout::Problem problem(network, schedule.order.path, schedule.slicing, profile, {});
+  problem.most_needed = most_needed;
   return sectors::Search(problem, schedule, patience).run();
 } catch (const TooWideForTiles&) {
   return std::nullopt;

@@ -23,8 +23,8 @@ std::optional<SectorPlan> lay_out_in_sectors(const Network& network, const SsaPa
                                              const PlanOptions& options, const Deadline& deadline,
                                              Seconds processor_time);
 
-// The same, with its passes as they are. None if it does not fit.
+// The same, with its passes as they are. None if it does not fit so many nodes.
 std::optional<Plan> lay_out_schedule(const Network& network, const sectors::Schedule& schedule,
-                                     const ClusterProfile& profile);
+                                     const ClusterProfile& profile, Rank most_needed);
 
 }  // namespace harrow

@@ -97,6 +97,44 @@ TEST_F(Allocate, AJobMakesWayWhileOneOfItsNodesIsWantedForPlanning) {
   }
 }
 
+TEST_F(Allocate, AJobThatLeftNodesToSpareIsOfferedTheClusterThatHasReturned) {
+  add_nodes(9);
+  submit("lattice", "ann", 7, 7).following = Following{9, true};
+  wait(Seconds{2});
+  EXPECT_EQ(loan("lattice").offer, ClusterSize());
+  add_nodes(3);
+  wait(Seconds{2});
+  EXPECT_EQ(loan("lattice").offer.nodes, 12u);
+}
+
+TEST_F(Allocate, ANodeThatIsWantedForPlanningHasNotLeftTheCluster) {
+  add_nodes(7);
+  submit("wide", "ann", 7, 7).following = Following{7};
+  wait(Seconds{2});
+  wanted_ = {NodeId{"n0001"}};
+  wait(Seconds{1});
+  ASSERT_EQ(held("wide"), 0u);
+  EXPECT_EQ(loan("wide").offer, ClusterSize());
+  nodes_.erase(NodeId{"n0002"});
+  wait(Seconds{1});
+  EXPECT_EQ(loan("wide").offer.nodes, 6u);
+}
+
+TEST_F(Allocate, NodesThatAreWantedForPlanningNeverHoldAJobThatHasBegunForAMinute) {
+  add_nodes(5);
+  submit("wide", "ann", 5, 5).demand.started = true;
+  wait(Seconds{2});
+  wanted_ = {NodeId{"n0001"}};
+  int paused = 0, longest = 0, running = 0;
+  for (int second = 0; second < 300; ++second, wait(Seconds{1})) {
+    paused = held("wide") == 0 ? paused + 1 : 0;
+    longest = std::max(longest, paused);
+    running += paused == 0;
+  }
+  EXPECT_THAT(longest, testing::AllOf(testing::Gt(45), testing::Lt(55)));
+  EXPECT_GT(running, 30);
+}
+
 TEST_F(Allocate, SubmissionAfterSubmissionLeavesAJobTheTimeToRestoreAndGetOn) {
   add_nodes(5);
   submit("wide", "ann", 5, 5).shape.resume_time = Seconds{55};  // Of which 40 s is its restore.

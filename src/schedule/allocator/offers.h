@@ -9,8 +9,9 @@ namespace harrow::schedule {
 // Whether the job is paused for want of memory, and could be planned for the nodes that are left.
 bool has_outgrown(const Applicant& job, const Capacity& capacity);
 
-// Sets each Loan::offer, once all nodes are lent. A job that runs gets one only if nodes are idle,
-// no job waits for them, and with them it would have far more than it was planned for.
+// Sets each Loan::offer and Loan::fitting_plans, once all nodes are lent. A job that runs gets an
+// offer only if nodes are idle, no job waits for them, and with them it would have far more than it
+// was laid out for.
 void make_offers(std::vector<Applicant>& jobs, const Capacity& capacity);
 
 }  // namespace harrow::schedule

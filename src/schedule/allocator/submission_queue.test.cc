@@ -141,6 +141,22 @@ TEST_F(Submissions, TheyCountAsRivalsWhileTheyArePlannedUnlessTheirNodeHasGone) 
   EXPECT_EQ(rivals_of_a_new_one(), 1);
 }
 
+TEST_F(Submissions, AJobThatHasBegunGoesBeforeItsOwnersSubmissionsAndAvoidsAFullDisk) {
+  start(6);
+  full_ = {node(0)};
+  for (int count = 0; count < 6; ++count) submit("ada", {.long_search = true});
+  const std::size_t busy = being_planned().size();
+  ASSERT_LT(busy, 6);
+  tickets_.push_back({.id = 100, .user = "ada", .is_of_begun_job = true});
+  pass(Seconds{0.001});
+  ASSERT_TRUE(turn(100));
+  EXPECT_EQ(being_planned().size(), busy + 1);
+
+  tickets_ = {{.id = 101, .user = "ada", .is_of_begun_job = true}};
+  pass(Seconds{0.001});
+  EXPECT_NE(turn(101).value().planner, node(0));
+}
+
 TEST_F(Submissions, AFullClusterLendsTheNodeThatIsMissedLeast) {
   start(5);
   lend("tight", {0, 1, 2}, 3);

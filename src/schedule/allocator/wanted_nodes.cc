@@ -12,6 +12,16 @@ bool must_get_on_first(const Loan& loan, const JobShape& shape, WallTime now) {
   return now - std::max(*loan.spared_a_node_at, *loan.running_since) < 2 * restart_time(shape);
 }
 
+bool has_waited_too_long(const Loan& loan, const QueueEntry& entry, WallTime now) {
+  return entry.demand.started && !loan.running_since &&
+         now - loan.stopped_at >= kLongestPauseForPlanning;
+}
+
+Nodes with_draining(Nodes nodes, const std::set<NodeId>& wanted) {
+  for (auto& [id, node] : nodes) node.profile.draining |= wanted.contains(id);
+  return nodes;
+}
+
 }  // namespace
 
 Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Nodes& nodes,
@@ -26,14 +36,24 @@ Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Node
   const auto first = std::ranges::find_if(wanted, is_live);
   if (first == wanted.end()) return otherwise;
 
-  Nodes sparing = nodes;
-  for (auto& [id, node] : sparing) node.profile.draining |= wanted.contains(id);
-  Loans loans = allocate_among(sparing);
+  const NodeId planner = *first;
+  Loans loans = allocate_among(with_draining(nodes, wanted));
+  std::set<JobId> overdue;
+  for (const auto& [job, loan] : loans) {
+    if (!has_waited_too_long(loan, queue.at(job), now)) continue;
+    for (const Borrowed& one : otherwise.at(job).nodes) {
+      if (wanted.erase(one.node.id) > 0) overdue.insert(job);
+    }
+  }
+  if (!overdue.empty()) loans = allocate_among(with_draining(nodes, wanted));
   for (auto& [job, loan] : loans) {
+    // A node that is borrowed has not left the cluster.
+    const Loan& with_all = otherwise.at(job);
+    loan.offer = loan.paused == with_all.paused ? with_all.offer : ClusterSize{};
     if (!loan.reason.empty()) {
-      loan.reason = otherwise.at(job).reason;
+      loan.reason = with_all.reason;
       if (loan.reason.empty()) {
-        loan.reason = fmt::format("it makes way while node {} plans a large submission", *first);
+        loan.reason = fmt::format("it makes way while node {} plans a large submission", planner);
       }
     }
     const auto is_wanted = [&](const NodeRef& node) { return wanted.contains(node.id); };
@@ -41,6 +61,7 @@ Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Node
       loan.haste = std::max(loan.haste, Haste::kWaitingJob);
     const Loan old = before.contains(job) ? before.at(job) : Loan{};
     if (std::ranges::any_of(old.nodes, is_wanted, &Borrowed::node)) loan.spared_a_node_at = now;
+    if (overdue.contains(job)) loan.spared_a_node_at = now + kLeastRunAfterPlanning;
     // A loan's number rises only if it has changed.
     loan.number = old.number;
     if (loan != old) ++loan.number;

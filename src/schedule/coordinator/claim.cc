@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/jobs/blobs.h"
 #include "ledger/jobs/keys.h"
 #include "schedule/stored_shapes.h"
 
@@ -39,16 +40,18 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
               .epoch = Epoch{outcome.revision},
               .plan = Digest::from_hex(reads[kPlanHash]->value),
               .entry = decode<QueueEntry>(reads[kQueue]->value),
-              .done = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{}),
               .fallback = decode_entry<Fallback>(reads[kFallback])};
+  claim.record = decode<JobRecord>(reads[kRecord]->value);
+  const std::uint64_t key_offset = key_offset_of(claim.entry.following);
+  claim.done_by_all_plans = decode_entry<TaskSet>(reads[kDone]).value_or(TaskSet{});
+  claim.done = tasks_of_plan(claim.done_by_all_plans, key_offset);
   claim.entry.shape = with_floor_lowered(claim.entry.shape);
-  if (const auto submission = decode<JobRecord>(reads[kRecord]->value).submission) {
-    claim.if_in_doubt = submission->if_in_doubt;
-  }
+  if (claim.record.submission) claim.if_in_doubt = claim.record.submission->if_in_doubt;
   if (reads[kProgress]) {
     claim.progress = decode<Progress>(reads[kProgress]->value);
+    if (!claim.progress.kept.empty()) claim.sum_files = listing_sum_files(ledger, job);
     claim.progress_revision = reads[kProgress]->modified;
-    claim.manifests = read_manifests(ledger, job);
+    claim.manifests = read_manifests(ledger, job, key_offset);
     std::erase_if(claim.manifests,
                   [&](const auto& slot) { return slot.second.plan != claim.plan; });
   }
@@ -59,13 +62,24 @@ std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition
   return claim;
 }
 
-Manifests read_manifests(Ledger& ledger, const JobId& job) {
-  const std::string prefix = job_keys::checkpoints(job);
+Manifests read_manifests(Ledger& ledger, const JobId& job,
+                         std::optional<std::uint64_t> key_offset) {
   Manifests manifests;
-  ledger.scan(prefix, [&](Entry entry) {
-    manifests[std::stoull(entry.key.substr(prefix.size()))] = decode<Manifest>(entry.value);
+  ledger.scan(job_keys::checkpoints(job), [&](const Entry& entry) {
+    const std::uint64_t place = job_keys::number_in(entry.key);
+    if (!key_offset || key_offset == job_keys::key_offset_in(place))
+      manifests[place] = decode<Manifest>(entry.value);
   });
   return manifests;
+}
+
+TaskSet tasks_of_plan(const TaskSet& of_all_plans, std::uint64_t key_offset) {
+  TaskSet own;
+  for (const auto& [begin, end] : of_all_plans.runs) {
+    if (job_keys::key_offset_in(begin) == key_offset)
+      own.runs[begin - key_offset] = end - key_offset;
+  }
+  return own;
 }
 
 }  // namespace harrow::schedule

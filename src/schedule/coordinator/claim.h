@@ -15,7 +15,7 @@ namespace harrow::schedule {
 inline constexpr std::uint64_t kFirstInvariantSlot = std::uint64_t{1} << 63;
 // A checkpoint that is out of reach keeps its place, so one that is taken meanwhile needs another.
 // The places of a slot are the slot plus a multiple of kPlaceStride. Manifest::slot holds the
-// place.
+// place, with its plan's Following::key_offset.
 inline constexpr std::uint64_t kPlaceStride = std::uint64_t{1} << 56;
 inline constexpr std::uint64_t kPlacesOfASlot = 8;
 
@@ -32,12 +32,15 @@ struct Claim {
   QueueEntry entry;
   Progress progress = Progress();
   Revision progress_revision = 0;
-  TaskSet done;
+  TaskSet done;  // These two are of the present plan.
   Manifests manifests;
   std::size_t gangs_cut_short = 0;  // Those of the last coordinator.
   // What follows if its plan leaves a doubt. A job has at most one of the two.
   std::optional<Fallback> fallback;
   std::optional<PlanConstraints> if_in_doubt;
+  JobRecord record = JobRecord();
+  TaskSet done_by_all_plans;  // As the ledger has them.
+  Put sum_files;              // If it keeps other plans: see listing_sum_files().
 };
 
 // `duty` holds while the allocator wants this node to coordinate the job. Returns nothing if it
@@ -45,6 +48,11 @@ struct Claim {
 std::optional<Claim> claim_job(Ledger& ledger, const JobId& job, const Condition& duty,
                                LeaseId lease = {});
 
-Manifests read_manifests(Ledger& ledger, const JobId& job);
+// Of all its plans, or of the one with this Following::key_offset.
+Manifests read_manifests(Ledger& ledger, const JobId& job,
+                         std::optional<std::uint64_t> key_offset = {});
+
+// Those of the ledger's tasks that are of the plan with this offset, by their own numbers.
+TaskSet tasks_of_plan(const TaskSet& of_all_plans, std::uint64_t key_offset);
 
 }  // namespace harrow::schedule

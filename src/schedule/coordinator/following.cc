@@ -1,9 +1,9 @@
 // When a job asks for a plan that suits its cluster, which the allocator has offered it.
 //
-// A job that no longer fits asks to go on from its checkpoints. If it cannot, it begins again, but
-// only once it has been paused for as long as redoing its work would take: the nodes may return,
-// and so it loses at most twice what it would if it knew. A job that could use more nodes saves its
-// work, and stops.
+// A job that no longer fits asks for a plan that does, and keeps its work. If the new plan cannot
+// take that over, the old one is *kept* with it. The job goes back to a kept plan that fits again
+// and would end sooner, and drops one only when its saved work has overtaken that. A job that could
+// use more nodes saves its work, and stops.
 //
 // No job stands still for a plan that it can do without. A request ends when the nodes return, or
 // when a try at a faster plan fails, or that plan is slow to come.
@@ -11,6 +11,7 @@
 
 #include <cmath>
 
+#include "ledger/jobs/replanning.h"
 #include "schedule/coordinator/coordinator.h"
 #include "schedule/tunables.h"
 
@@ -30,10 +31,14 @@ void Coordinator::follow_cluster() {
 
   FollowingHistory& history = job_.progress.following;
   if (!loan.paused) history.outlook.clear();
-  if (!job_.gangs.empty()) history.asked_to_go_on = history.asked_to_begin = 0;
+  if (!job_.gangs.empty()) history.refused_for = {};
 
   if (job_.progress.need) return withdraw_if_needless();
   if (job_.stopping_since) return go_on_stopping();
+  if (!loan.fitting_plans.empty()) {
+    const double left = std::min(book_.share_left(job_.shape), share_not_computed());
+    if (go_back(attempt_with(left).time_left())) return;
+  }
   if (loan.offer.nodes == 0) return;
   loan.paused ? follow_a_loss() : follow_growth();
 }
@@ -41,23 +46,17 @@ void Coordinator::follow_cluster() {
 void Coordinator::follow_a_loss() {
   FollowingHistory& history = job_.progress.following;
   const ClusterSize& offer = job_.loan.offer;
-  if (history.asked_to_begin == offer.memory) return;
-  const Seconds waited = job_.now - offer_.since;
-  const bool has_asked = history.asked_to_go_on == offer.memory;
-  const bool can_go_on = following_->keeps_work && !has_asked;
-  const JobCosts& costs = job_.progress.costs;
-  const Seconds to_redo = (costs.computing + costs.waiting) / offer.nodes;
-  const Seconds to_begin = std::max(to_redo, kPatienceForLostNodes);
-  history.outlook =
-      can_go_on ? fmt::format("after a pause of {:.0f} s it will look for a plan for these",
-                              kPatienceForLostNodes.count())
-                : fmt::format(
-                      "after a pause of {:.0f} s it will begin again, if a plan for these is found",
-                      to_begin.count());
-  const Seconds spent = has_asked ? kPatienceForLostNodes : Seconds{};  // Under an earlier epoch.
-  if (!job_.gangs.empty() || job_.now < offer_.settled_at) return;
-  if (spent + waited < (can_go_on ? kPatienceForLostNodes : to_begin)) return;
-  need_plan({.cause = can_go_on ? Cause::kShrunk : Cause::kStranded, .cluster = offer});
+  Seconds patience = kPatienceForLostNodes;
+  if (history.refused_for == offer) {
+    patience = std::min(patience * std::exp2(2.0 * history.refusals), kLongestWaitAfterRefusal);
+  } else {
+    history.outlook = fmt::format(
+        "it keeps its work, and after a pause of {:.0f} s it will look for a plan for these",
+        patience.count());
+  }
+  if (!job_.gangs.empty() || job_.now < std::max(offer_.settled_at, offer_.since + patience))
+    return;
+  if (!go_back(Seconds::max())) need_plan({.cause = Cause::kShrunk, .cluster = offer});
 }
 
 void Coordinator::follow_growth() {
@@ -108,6 +107,53 @@ void Coordinator::withdraw_need() {
   offer_.since = job_.now;
   staff();
   write_within({});
+}
+
+Attempt Coordinator::attempt_with(double share_left) const {
+  return present_attempt(record_, plan_, job_.progress, share_left);
+}
+
+// It counts what is unsaved, but a checkpoint only once a gang has read it.
+double Coordinator::share_not_computed() const {
+  return std::fdim(1, tally_.done().work / job_.shape.work_of_runs());
+}
+
+// To the best of the kept plans that fit, if that has less time left.
+bool Coordinator::go_back(Seconds to_beat) {
+  for (const Attempt& kept : job_.progress.kept) {
+    if (!job_.loan.fitting_plans.contains(kept.plan) || kept.time_left() >= to_beat) continue;
+    to_beat = kept.time_left();
+    going_back_to_ = kept;
+  }
+  if (!going_back_to_) return false;
+  spdlog::info("job {}: it goes back to its plan for {} nodes", job_.id,
+               going_back_to_->following.planned_for);
+  disband_all();
+  write_within({});
+  return true;
+}
+
+// Only by work that the ledger holds already.
+void Coordinator::settle_kept_plans(Snapshot& snapshot) {
+  std::vector<Attempt>& kept = job_.progress.kept;
+  if (kept.empty() || book_.has_waiting_checkpoints() || !unasked_.empty()) return;
+  const double unsaved = book_.share_left(job_.shape);
+  if (going_back_to_) {
+    if (book_.waiting_sums() > 0) return;
+    snapshot.going_back =
+        going_back(record_, attempt_with(unsaved), *going_back_to_, snapshot.progress);
+    return;
+  }
+  const Attempt present = attempt_with(std::max(unsaved, share_not_computed()));
+  std::erase_if(kept, [&](const Attempt& other) {
+    if (!present.has_overtaken(other)) return false;
+    spdlog::info("job {}: it has overtaken its plan for {} nodes, and drops that", job_.id,
+                 other.following.planned_for);
+    dropping_overtaken(job_.id, other, present, snapshot.dropping);
+    snapshot.dropping.puts = {sum_files_};
+    return true;
+  });
+  snapshot.progress.kept = snapshot.demand.kept = demand_.kept = kept;
 }
 
 }  // namespace harrow::schedule

@@ -1,5 +1,7 @@
 #include "schedule/coordinator/job_book.h"
 
+#include <cmath>
+
 #include "ledger/jobs/keys.h"
 #include "ledger/jobs/replanning.h"
 #include "schedule/narrow_checkpoint.h"
@@ -29,13 +31,39 @@ std::uint64_t slices_in(const JobShape& shape, const TaskSet& tasks) {
   return slices;
 }
 
+double share_left(const JobShape& shape, const TaskSet& done, const Manifests& manifests) {
+  std::map<std::uint64_t, double> steps;  // By slot, of its furthest checkpoint.
+  for (const auto& [place, manifest] : manifests) {
+    double& most = steps[slot_at(place) - job_keys::key_offset_in(place)];
+    most = std::max(most, manifest.step + manifest.steps_within);
+  }
+  const double invariant_steps = shape.invariant_steps;
+  double slices = slices_in(shape, done);
+  std::map<std::uint64_t, double> invariants;  // By run, the share of them.
+  for (const auto& [begin, end] : done.runs) {
+    for (auto run = begin / shape.ranges(); run * shape.ranges() < end; ++run) invariants[run] = 1;
+  }
+  for (const auto& [slot, saved] : steps) {
+    const bool is_invariant = slot >= kFirstInvariantSlot;
+    double& share = invariants[is_invariant ? slot - kFirstInvariantSlot : slot / shape.ranges()];
+    share = std::max(share, saved >= invariant_steps ? 1 : saved / invariant_steps);
+    if (!is_invariant && !done.contains(slot))
+      slices += std::fdim(saved, invariant_steps) / std::max<double>(shape.slice_steps, 1);
+  }
+  double work = slices / shape.slices * (1 - shape.invariant_work);
+  for (const auto& [run, share] : invariants) work += share * shape.invariant_work;
+  return std::fdim(1, work / shape.work_of_runs());
+}
+
 JobBook::JobBook(const Claim& claim)
     : job_(claim.job),
       epoch_(claim.epoch),
       plan_(claim.plan),
       entry_(claim.entry),
+      key_offset_(key_offset_of(claim.entry.following)),
       keeps_stand_ins_(claim.entry.following && claim.entry.following->keeps_work),
       done_(claim.done),
+      done_by_all_plans_(claim.done_by_all_plans),
       slices_run_(slices_in(entry_.shape, done_)),
       written_{.progress = claim.progress,
                .gangs = std::vector<GangStatus>(claim.gangs_cut_short),
@@ -63,10 +91,14 @@ bool JobBook::all_committed(std::uint64_t tasks) const {
   return sums_in_flight_ == 0 && sums_aside_.empty() && done_.size() == tasks;
 }
 
+double JobBook::share_left(const JobShape& shape) const {
+  return schedule::share_left(shape, done_, manifests_);
+}
+
 std::vector<const Manifest*> JobBook::checkpoints(std::uint64_t slot) const {
   std::vector<const Manifest*> kept;
   for (std::uint64_t place = 0; place < kPlacesOfASlot; ++place) {
-    const auto found = manifests_.find(slot + place * kPlaceStride);
+    const auto found = manifests_.find((slot | key_offset_) + place * kPlaceStride);
     if (found != manifests_.end()) kept.push_back(&found->second);
   }
   std::ranges::sort(kept, [](auto* one, auto* other) { return other->position < one->position; });
@@ -120,7 +152,7 @@ void JobBook::add_checkpoint(std::uint64_t slot, Manifest manifest) {
     const std::size_t second = kept.size() - 2;
     drop_checkpoint(kept[stand_in_for(*kept[second], slot) ? second - 1 : second]->slot);
   }
-  std::uint64_t place = slot;
+  std::uint64_t place = slot | key_offset_;
   while (manifests_.contains(place)) place += kPlaceStride;
   manifest.slot = place;
   manifests_[place] = std::move(manifest);
@@ -156,11 +188,15 @@ void JobBook::drop_checkpoint(std::uint64_t place) {
 const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   if (in_flight_) return in_flight_;
   Transaction transaction;
-  if (snapshot.is_last()) {
+  if (snapshot.going_back) {
+    HARROW_CHECK(waiting_sums_.empty() && !has_waiting_checkpoints());
+    transaction = *snapshot.going_back;
+  } else if (snapshot.is_last()) {
     transaction = snapshot.end ? ending(job_, *snapshot.end) : falling_back(*snapshot.fallback);
     while (!manifests_.empty()) drop_checkpoint(manifests_.begin()->first);
     changed_slots_.clear();
   } else {
+    transaction = std::exchange(snapshot.dropping, {});
     write_sums(transaction);
     write_checkpoints(transaction);
     // A gang stays listed, and its nodes in use, until its manifests are in the ledger. Otherwise
@@ -176,7 +212,7 @@ const std::optional<Transaction>& JobBook::write(Snapshot snapshot) {
   snapshot.progress.sequence = written_.progress.sequence;
   const std::uint64_t slices = std::min(slices_run_ / entry_.shape.runs, entry_.shape.slices);
   snapshot.progress.slices_done =
-      std::max(written_.progress.slices_done, written_.progress.first_attempt.slices + slices);
+      std::max(written_.progress.slices_done, written_.progress.slices_shown(entry_.shape, slices));
   if (transaction.puts.empty() && transaction.deletes.empty() && !is_news(snapshot)) {
     return in_flight_;
   }
@@ -212,18 +248,21 @@ std::vector<Discard> JobBook::take_discards() {
 void JobBook::write_sums(Transaction& transaction) {
   for (; !waiting_sums_.empty() && sums_in_flight_ < kSumsPerCommit; ++sums_in_flight_) {
     const auto& [task, sum] = waiting_sums_.front();
+    const std::uint64_t number = key_offset_ + task;
     if (sums_aside_.erase(task) == 0) {
-      transaction.conditions.push_back(absent(job_keys::sum(job_, task)));
+      transaction.conditions.push_back(absent(job_keys::sum(job_, number)));
       done_.insert(task);
+      done_by_all_plans_.insert(number);
       slices_run_ += slices_in(entry_.shape, task);
     }
-    transaction.puts.push_back({job_keys::sum(job_, task), encode(sum)});
-    if (sum.blob) transaction.puts.push_back({job_keys::sum_blob(job_, task), encode(*sum.blob)});
+    transaction.puts.push_back({job_keys::sum(job_, number), encode(sum)});
+    if (sum.blob) transaction.puts.push_back({job_keys::sum_blob(job_, number), encode(*sum.blob)});
     drop_checkpoints(task);
     write_slot(task, transaction);
     waiting_sums_.pop_front();
   }
-  if (sums_in_flight_ > 0) transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_)});
+  if (sums_in_flight_ > 0)
+    transaction.puts.push_back({job_keys::done_tasks(job_), encode(done_by_all_plans_)});
 }
 
 // As many slots as there is room for, and at least one.
@@ -242,7 +281,7 @@ void JobBook::write_checkpoints(Transaction& transaction) {
 std::size_t JobBook::write_slot(std::uint64_t slot, Transaction& transaction) {
   std::size_t written = 0;
   for (std::uint64_t number = 0; number < kPlacesOfASlot; ++number) {
-    const std::uint64_t place = slot + number * kPlaceStride;
+    const std::uint64_t place = (slot | key_offset_) + number * kPlaceStride;
     if (changed_slots_.erase(place) == 0) continue;
     ++written;
     slots_in_flight_ = true;

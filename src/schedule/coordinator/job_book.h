@@ -21,6 +21,10 @@ struct Discard {
 
 Discard discard_of(const CheckpointId& checkpoint, const std::vector<CapturePlacement>& captures);
 
+// What a job's plans are compared by: the share of its work that these do not hold. The shape has
+// its further runs.
+double share_left(const JobShape& shape, const TaskSet& done, const Manifests& manifests);
+
 // The part of a write that is simply replaced by the next.
 struct Snapshot {
   Progress progress;  // The book fills in epoch, sequence and slices_done.
@@ -30,7 +34,11 @@ struct Snapshot {
   std::optional<Fallback> fallback;  // To go on with, under another coordinator.
   bool is_sign_of_life = false;      // It is written even if nothing has changed.
 
-  bool is_last() const { return end || fallback; }
+  // What it does about the plans that it keeps. Its progress shows that already.
+  Transaction dropping;
+  std::optional<Transaction> going_back;
+
+  bool is_last() const { return end || fallback || going_back; }
 };
 
 class JobBook {
@@ -45,6 +53,8 @@ class JobBook {
   void take_sum_back(std::uint64_t task);
   std::size_t waiting_sums() const { return waiting_sums_.size(); }
   bool all_committed(std::uint64_t tasks) const;
+
+  double share_left(const JobShape& shape) const;
 
   std::vector<const Manifest*> checkpoints(std::uint64_t slot) const;  // The furthest first.
   const Manifest* find_checkpoint(const CheckpointId& id) const;
@@ -87,10 +97,11 @@ class JobBook {
   const Epoch epoch_;
   const Digest plan_;
   QueueEntry entry_;
-  bool keeps_stand_ins_;  // See schedule/narrow_checkpoint.h.
+  const std::uint64_t key_offset_;  // Its places have it, and a slot that it is given may.
+  bool keeps_stand_ins_;            // See schedule/narrow_checkpoint.h.
 
   // These include the transaction in flight: it either applies, or ends this coordinator.
-  TaskSet done_;
+  TaskSet done_, done_by_all_plans_;
   std::uint64_t slices_run_ = 0;  // In all runs.
   Snapshot written_;
   std::optional<Transaction> in_flight_;

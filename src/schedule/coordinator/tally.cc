@@ -66,7 +66,7 @@ void Tally::record() const {
   const Headway now = done();
   const double work = job_.shape.work_of_runs();
   Progress& progress = job_.progress;
-  const std::uint64_t steps = progress.first_attempt.steps + static_cast<std::uint64_t>(now.steps);
+  const std::uint64_t steps = progress.steps_shown(static_cast<std::uint64_t>(now.steps));
   progress.steps_done = std::max(progress.steps_done, steps);
   progress.work_left = std::fdim(work, now.work);
   const double from = progress.first_attempt.fraction;

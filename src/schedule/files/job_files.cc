@@ -193,8 +193,12 @@ ScratchFile::~ScratchFile() {
 }
 
 JobFiles::JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang,
-                   std::stop_token stop)
-    : parts_(parts), job_(std::move(job)), gang_(gang), stop_(std::move(stop)) {}
+                   std::stop_token stop, std::uint64_t key_offset)
+    : parts_(parts),
+      job_(std::move(job)),
+      gang_(gang),
+      stop_(std::move(stop)),
+      key_offset_(key_offset) {}
 
 JobFiles::Inputs JobFiles::fetch_inputs(const Digest& plan, const std::optional<Borrowed>& relay) {
   Plan found = read_plan(fetch_all({job_keys::plan_blob(job_, plan)}, relay).front(), plan);
@@ -242,7 +246,8 @@ Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
   const Blob blob = stored_blob(job_, committed).blob;
   std::vector<Peer> holders = quickest_first(committed.holders);
   if (sums_have_moved_ || holders.size() < committed.holders.size()) {
-    holders = quickest_first(read_records({job_keys::sum_blob(job_, task)}).front().holders);
+    holders =
+        quickest_first(read_records({job_keys::sum_blob(job_, number_of(task))}).front().holders);
   }
   for (bool is_first_try = true;; is_first_try = false) {
     try {
@@ -252,7 +257,7 @@ Path JobFiles::fetch_sum(std::uint64_t task, const BlobRecord& committed,
       return path;
     } catch (const Unavailable& error) {
       const ScratchFile own_disk_has_room(parts_.disk, blob.size);
-      const BlobRecord record = read_records({job_keys::sum_blob(job_, task)}).front();
+      const BlobRecord record = read_records({job_keys::sum_blob(job_, number_of(task))}).front();
       sums_have_moved_ = true;
       for (const NodeId& id : record.holders) holders_of_sums_.erase(id);
       const std::vector<Peer> tried = std::exchange(holders, quickest_first(record.holders));
@@ -321,9 +326,9 @@ std::vector<std::uint64_t> JobFiles::sums_lost_with(std::uint64_t task, const Bl
   for (const Peer& peer : live_among(others)) live.insert(peer.id);
 
   std::vector<std::uint64_t> tasks{task};
-  const std::string prefix = job_keys::sum_blobs(job_);
-  parts_.ledger.scan(prefix, [&](const Entry& entry) {
-    const std::uint64_t other = std::stoull(entry.key.substr(prefix.size()));
+  parts_.ledger.scan(job_keys::sum_blobs(job_), [&](const Entry& entry) {
+    const std::uint64_t number = job_keys::number_in(entry.key), other = number - key_offset_;
+    if (job_keys::key_offset_in(number) != key_offset_) return;
     const auto lives = [&](const NodeId& holder) { return live.contains(holder); };
     if (other == task || tasks.size() == kSumsPerCommit) return;
     if (std::ranges::none_of(decode<BlobRecord>(entry.value).holders, lives))
@@ -539,7 +544,7 @@ CaptureHealth JobFiles::ask_for_shards(const Manifest& first_placed, std::set<No
 std::map<std::uint64_t, bool> JobFiles::ask_for_sums(const std::vector<std::uint64_t>& tasks) {
   if (tasks.empty()) return {};
   std::vector<std::string> keys;
-  for (const std::uint64_t task : tasks) keys.push_back(job_keys::sum_blob(job_, task));
+  for (const std::uint64_t task : tasks) keys.push_back(job_keys::sum_blob(job_, number_of(task)));
   const std::vector<BlobRecord> records = read_records(keys);
   std::set<NodeId> ids;
   for (const BlobRecord& record : records) ids.insert(record.holders.begin(), record.holders.end());

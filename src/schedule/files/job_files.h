@@ -69,7 +69,11 @@ void answer_drops(const NodeParts& parts);
 
 class JobFiles {
  public:
-  JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop);
+  // Its sums are those of the plan with this Following::key_offset.
+  JobFiles(const NodeParts& parts, JobId job, std::span<const Borrowed> gang, std::stop_token stop,
+           std::uint64_t key_offset = 0);
+
+  std::uint64_t number_of(std::uint64_t task) const { return key_offset_ + task; }  // In keys.
 
   struct Inputs {
     Plan plan;
@@ -149,6 +153,7 @@ class JobFiles {
   const JobId job_;
   const std::span<const Borrowed> gang_;
   const std::stop_token stop_;
+  const std::uint64_t key_offset_;
   // A job may have thousands of sums, so neither the ledger nor a slow holder may cost time at
   // each.
   std::map<NodeId, std::optional<Peer>> holders_of_sums_;  // None if it could not be reached.

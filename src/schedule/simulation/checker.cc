@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "ledger/jobs/keys.h"
+#include "schedule/coordinator/claim.h"
 
 namespace harrow::simulation {
 namespace {
@@ -39,11 +40,18 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
   for (const std::string& key : transaction.deletes) {
     if (const auto job = jobs_.find(job_of(key)); job != jobs_.end()) {
       job->second.checkpoints.erase(key);
+      for (const auto& [offset, work] : job->second.kept)
+        require(!work.checkpoints.contains(key), "{} of a kept plan was deleted", key);
       require(!key.starts_with(job_keys::sums(job->first)), "{} was withdrawn", key);
     }
   }
+  if (!transaction.prefix_deletes.empty())
+    see_dropped(job_of(transaction.prefix_deletes.front()), transaction.prefix_deletes);
   if (progressed) {
     const Job& job = jobs_.at(*progressed);
+    require(job.end || job.kept.size() == job.progress.kept.size(),
+            "job {} names {} kept plans, but has {}", *progressed, job.progress.kept.size(),
+            job.kept.size());
     require(job.bequeathed.empty(), "job {} has lost a checkpoint with its plan", *progressed);
     check_totals(*progressed);
   }
@@ -52,9 +60,12 @@ void Checker::committed(const Transaction& transaction, Revision revision) {
 
 void Checker::discarded(const CheckpointId& checkpoint) {
   discarded_.insert(checkpoint);
-  for (const auto& [key, kept] : jobs_.at(checkpoint.job).checkpoints) {
-    require(kept != checkpoint, "the shards of {} were removed while it was in the ledger", key);
-  }
+  const auto check = [&](const Work& work) {
+    for (const auto& [key, kept] : work.checkpoints)
+      require(kept != checkpoint, "the shards of {} were removed while it was in the ledger", key);
+  };
+  check(jobs_.at(checkpoint.job));
+  for (const auto& [offset, work] : jobs_.at(checkpoint.job).kept) check(work);
 }
 
 void Checker::see_put(const Put& put, const Transaction& transaction, Revision revision) {
@@ -79,24 +90,31 @@ void Checker::see_put(const Put& put, const Transaction& transaction, Revision r
 void Checker::see_record(const JobRecord& record, Revision revision) {
   const bool is_new = !jobs_.contains(record.id);
   Job& job = jobs_[record.id];
-  require(is_new || (job.progress.need && !job.end), "job {} was changed unasked", record.id);
-  const std::uint32_t plans = record.submission.value_or(StoredSubmission{}).plans;
-  if (plans != job.plans) {
-    require(plans == ++job.plans, "job {} has skipped a plan", record.id);
+  const StoredSubmission submission = record.submission.value_or(StoredSubmission{});
+  const Following following = submission.following.value_or(Following{});
+  const bool goes_back = job.kept.contains(following.key_offset);
+  const std::optional<PlanNeed>& need = job.progress.need;
+  require(is_new || ((need || goes_back) && !job.end), "job {} was changed unasked", record.id);
+  if (submission.plans != job.plans) {
+    require(submission.plans == ++job.plans, "job {} has skipped a plan", record.id);
     job.planned_at = revision;
-    if (job.progress.need->keeps_work()) {
+    Work& work = job;
+    if (need && !need->follows_cluster()) {
+      work = {};
+      job.kept.clear();
+      job.progress.further_runs.clear();
+    } else if (following.key_offset != job.following.key_offset) {
+      const std::uint64_t offset = job.following.key_offset;
+      job.kept[offset] = std::exchange(work, job.kept[following.key_offset]);
+      job.kept.erase(following.key_offset);
+      job.progress.further_runs.clear();
+    } else {
       for (const auto& [key, checkpoint] : job.checkpoints) job.bequeathed.insert(key);
-      job.shape = record.shape.with_further_runs(job.progress.further_runs.size());
-      return;
     }
-    job.committed = job.lost = {};
-    job.away_until.clear();
-    job.checkpoints.clear();
-    job.slices_committed = 0;
-    job.progress.further_runs.clear();
   }
-  job.shape = record.shape;
+  job.shape = record.shape;  // Its progress follows, and adds the further runs.
   job.first_runs = job.shape.runs;
+  job.following = following;
 }
 
 void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
@@ -117,14 +135,19 @@ void Checker::see_work(const JobId& id, const Put& put, Revision revision) {
     require(job.bequeathed.erase(put.key) == 0 || job.checkpoints[put.key] == checkpoint,
             "{} was replaced in a change of plan", put.key);
     require(!discarded_.contains(checkpoint), "{} names shards that were removed", put.key);
+    require(put.key == job_keys::checkpoint(id, manifest.slot) &&
+                job_keys::key_offset_in(manifest.slot) == job.following.key_offset,
+            "{} lies among the keys of another plan", put.key);
     job.checkpoints[put.key] = checkpoint;
+    saved_[checkpoint] = {schedule::slot_at(manifest.slot), manifest.step + manifest.steps_within};
   }
 }
 
 void Checker::see_sum(const JobId& id, const Put& put) {
   Job& job = jobs_.at(id);
   const auto sum = decode<SimulatedSum>(decode<Content>(put.value).bytes);
-  require(put.key == job_keys::sum(sum.job, sum.task), "{} holds task {}'s sum", put.key, sum.task);
+  require(put.key == job_keys::sum(sum.job, job.following.key_offset + sum.task),
+          "{} holds task {}'s sum", put.key, sum.task);
   if (job.lost.erase(sum.task) + job.away_until.erase(sum.task) > 0) {
     ++job.sums_replaced;
     return;
@@ -151,6 +174,7 @@ void Checker::see_progress(const JobId& id, const Progress& progress, bool ends_
           "job {} took back a run", id);
   job.shape.runs = job.first_runs + progress.further_runs.size();
   job.needs += progress.need && !job.progress.need;
+  job.slices_shown = job.progress.slices_done;
   job.progress = progress;
 }
 
@@ -163,6 +187,49 @@ void Checker::see_end(const JobId& id, JobEnd end) {
           "job {} ended with the result of an earlier plan", id);
   job.end = std::move(end);
   job.checkpoints.clear();
+  job.kept.clear();
+}
+
+// By its steps, of which none are invariant in a job that follows its cluster here.
+double Checker::share_left(const Work& work) const {
+  std::map<std::uint64_t, double> furthest;
+  for (const auto& [key, checkpoint] : work.checkpoints) {
+    const auto [slot, steps] = saved_.at(checkpoint);
+    furthest[slot] = std::max(furthest[slot], steps);
+  }
+  double saved = work.slices_committed * work.shape.slice_steps;
+  for (const auto& [slot, steps] : furthest) saved += steps;
+  return 1 - saved / work.shape.steps();
+}
+
+// By now the account has no work of a job that has ended, nor any that cannot give the answer.
+void Checker::see_dropped(const JobId& id, const std::vector<std::string>& prefixes) {
+  if (!jobs_.contains(id) || jobs_.at(id).end) return;
+  Job& job = jobs_.at(id);
+  const auto goes = [&](const std::string& key) {
+    return std::ranges::any_of(prefixes, [&](const auto& one) { return key.starts_with(one); });
+  };
+  const auto all_of_it = [&](const Work& work, bool gone) {
+    const auto sum_is = [&](std::uint64_t task) {
+      return goes(job_keys::sum(id, work.following.key_offset + task)) == gone;
+    };
+    const auto checkpoint_is = [&](const auto& one) { return goes(one.first) == gone; };
+    return std::ranges::all_of(work.committed, sum_is) &&
+           std::ranges::all_of(work.checkpoints, checkpoint_is);
+  };
+  const auto time_left = [&](const Work& work) {
+    const double nodes = std::min<double>(work.following.planned_for,
+                                          1.0 * work.shape.tasks() * work.shape.gang_size);
+    return share_left(work) * work.shape.work * work.shape.runs / work.first_runs / nodes;
+  };
+  require(all_of_it(job, false), "job {} has deleted work of its present plan", id);
+  std::erase_if(job.kept, [&](const auto& one) {
+    const bool is_dropped = goes(job_keys::sum(id, one.first));
+    require(all_of_it(one.second, is_dropped), "job {} has deleted a part of a plan's work", id);
+    require(!is_dropped || time_left(job) <= time_left(one.second) + Seconds{1e-6},
+            "job {} has deleted work that was not overtaken", id);
+    return is_dropped;
+  });
 }
 
 void Checker::see_loan(const JobId& id, const Loan& loan) {
@@ -196,14 +263,18 @@ void Checker::check_totals(const JobId& id) const {
   const Job& job = jobs_.at(id);
   const Progress& progress = job.progress;
   const FirstAttempt& earlier = progress.first_attempt;
-  require(progress.slices_done ==
-              earlier.slices + std::min(job.shape.slices, job.slices_committed / job.first_runs),
-          "job {} shows {} slices, with {} committed in {} runs", id, progress.slices_done,
-          job.slices_committed, job.shape.runs);
+  // After it has followed its cluster, in proportion, and no fewer than before.
+  const std::uint64_t counted = progress.following.slices_counted;
+  const std::uint64_t own = std::min(job.shape.slices, job.slices_committed / job.first_runs);
+  const std::uint64_t slices =
+      counted == 0 ? earlier.slices + own
+                   : std::max(job.slices_shown, earlier.slices + own * counted / job.shape.slices);
+  require(progress.slices_done == slices, "job {} shows {} slices, with {} committed in {} runs",
+          id, progress.slices_done, job.slices_committed, job.shape.runs);
   require(job.committed.size() == job.committed_in(progress.further_runs),
           "job {} has a sum of a run that the ledger does not know", id);
   const bool done = job.end && job.end->state == JobState::kDone;
-  const std::uint64_t steps = earlier.steps + job.shape.steps();
+  const std::uint64_t steps = progress.steps_shown(job.shape.steps());
   require(done ? progress.steps_done == steps : progress.steps_done <= steps,
           "job {} shows {} of {} steps", id, progress.steps_done, steps);
 }

@@ -18,23 +18,31 @@ struct SimulatedSum {
 
 class Checker {
  public:
-  struct Job {
+  // What a job has done under one plan.
+  struct Work {
     JobShape shape;  // With its further runs so far.
     std::uint32_t first_runs = 1;
+    Following following;
     std::set<std::uint64_t> committed;
     std::set<std::uint64_t> lost;  // Committed, but no holder has the sum any more.
     // Committed, with holders that are away until then. Another sum may replace it.
     std::map<std::uint64_t, Seconds> away_until;
-    std::uint64_t sums_replaced = 0;
     std::uint64_t slices_committed = 0;
+    std::map<std::string, CheckpointId> checkpoints;  // By key.
+  };
+
+  // With the work of its present plan.
+  struct Job : Work {
+    std::map<std::uint64_t, Work> kept;  // Of its others, by Following::key_offset.
+    std::uint64_t sums_replaced = 0;
     std::uint32_t plans = 1;
-    Revision planned_at = 0;  // Unless it has its first plan. The figures above are of its last.
+    Revision planned_at = 0;  // Unless it has its first plan.
     std::uint32_t needs = 0;  // For a plan, that it has had.
     Digest plan;
     Progress progress;
     Revision epoch = 0;
+    std::uint64_t slices_shown = 0;  // Before the transaction in hand.
     std::optional<JobEnd> end;
-    std::map<std::string, CheckpointId> checkpoints;  // By key.
     std::set<std::string> bequeathed;  // Those keys whose manifests still name an earlier plan.
     Loan loan;
     std::set<NodeId> given_back;  // By its coordinator, and not lent again since.
@@ -64,11 +72,14 @@ class Checker {
   void see_loan(const JobId& id, const Loan& loan);
   void see_demand(const JobId& id, const Demand& demand);
   void see_gangs(const JobId& id, const std::vector<GangStatus>& gangs) const;
+  void see_dropped(const JobId& id, const std::vector<std::string>& prefixes);
+  double share_left(const Work& work) const;
   void check_totals(const JobId& id) const;
   void check_loans() const;
 
   std::map<JobId, Job> jobs_;
   std::set<CheckpointId> discarded_;
+  std::map<CheckpointId, std::pair<std::uint64_t, double>> saved_;  // Its slot, and its steps.
   Checksum trace_ = 0;
 };
 

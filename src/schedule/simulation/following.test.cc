@@ -1,13 +1,15 @@
 // A job follows its cluster, each rule over many seeds:
-//   - one that no longer fits goes on from its checkpoint, or else begins again and says so;
+//   - one that no longer fits goes on from its checkpoint, or else keeps that beside a fresh plan;
 //   - one whose cluster has grown takes the new nodes, unless other jobs want them;
 //   - a job that needs a plan gets one, or says why not; and
 //   - no fault at any moment of a change breaks a promise, or makes a job flap between plans.
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
+#include "base/version.h"
 #include "ledger/durable_ledger.h"
 #include "ledger/jobs/keys.h"
+#include "ledger/jobs/replanning.h"
 #include "ledger/jobs/status.h"
 #include "schedule/simulation/schedules.h"
 #include "schedule/tunables.h"
@@ -26,12 +28,13 @@ struct Scene {
 
   // It takes `time` for each run, on the nodes that it was planned for.
   JobId submit(Rank min_nodes, Rank nodes, Seconds time, Nature nature = {}) {
-    const JobShape shape{.slice_steps = 10'000,
+    const JobShape shape{.slices = slices,
+                         .slice_steps = 10'000 / slices,
                          .runs = static_cast<std::uint32_t>(1 + world.below(2)),
                          .min_nodes = min_nodes,
                          .gang_size = nodes,
                          .work = nodes * time};
-    nature.steps_per_node_second = shape.slice_steps / shape.work.count();
+    nature.steps_per_node_second = 10'000 / shape.work.count();
     nature.following = {nodes, keeps_work};
     return cluster.submit("ann", shape, nature);
   }
@@ -77,6 +80,19 @@ struct Scene {
       most = std::max(most, manifest.step);
     return most;
   }
+  // A third of the nodes are lost when a job that no other layout can serve is about half done.
+  void strand() {
+    keeps_work = world.chance(0.5);
+    slices = keeps_work ? 1 : 1 << world.below(4);
+    job = submit(kNodes - 2, kNodes, Seconds{400}, {.can_go_on = false});
+    within(1000, [&] { return seen().progress.fraction_done > 0.5; });
+    lose_all_but(kNodesLeft);
+  }
+  std::pair<std::uint64_t, std::uint64_t> totals() {
+    const JobStatus now = status();
+    return {now.progress.slices_shown(now.shape(), now.shape().slices),
+            now.progress.steps_shown(now.shape().steps())};
+  }
   void expect_done() {
     ASSERT_TRUE(cluster.run_until([&] { return cluster.all_ended(); }, kForEver))
         << status().reason;
@@ -86,10 +102,12 @@ struct Scene {
   Cluster cluster;
   World& world = cluster.world();
   bool keeps_work = true;
+  std::uint64_t slices = 1;
   JobId job;
 };
 
 void for_each_scene(std::uint64_t seeds, const std::function<void(Scene&)>& play) {
+  raise_active_format(kFormatOfKeptPlans);
   spdlog::set_level(spdlog::level::off);
   for (std::uint64_t seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -112,28 +130,86 @@ TEST(FollowingTheCluster, AJobThatLosesAThirdOfItsNodesGoesOnFromItsCheckpointWi
   });
 }
 
-TEST(FollowingTheCluster, OneThatCannotKeepItsWorkWaitsAsLongAsThatTookAndSaysThatItBeginsAgain) {
+// The checker sees that the old work goes only once it is overtaken.
+TEST(FollowingTheCluster, OneThatNeedsAFreshPlanKeepsItsWorkUntilThatIsOvertakenAndEnds) {
   for_each_scene(20, [](Scene& scene) {
-    scene.keeps_work = scene.world.chance(0.5);
-    scene.job = scene.submit(kNodes - 2, kNodes, Seconds{200}, {.can_go_on = false});
-    scene.pass(Seconds{100});
-    scene.lose_all_but(kNodesLeft);
-    scene.pass(Seconds{130});  // The nodes that are left would take 150 s.
-    EXPECT_EQ(scene.seen().plans, 1);
-    EXPECT_THAT(scene.status().reason, HasSubstr("it will begin again"));
+    scene.strand();
+    const auto totals = scene.totals();
     ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2 && scene.computes(); }));
     scene.pass(Seconds{70});
-    EXPECT_THAT(scene.status().reason, HasSubstr("it has begun again"));
+    ASSERT_EQ(scene.seen().kept.size(), 1);
+    const Checker::Work& kept = scene.seen().kept.at(0);
+    EXPECT_GT(kept.committed.size() + kept.checkpoints.size(), 0);
+    EXPECT_THAT(scene.status().reason, HasSubstr("it keeps the work of its plan for 18 nodes"));
+    ASSERT_TRUE(scene.within(2000, [&] { return scene.seen().kept.empty(); }));
+    EXPECT_FALSE(scene.seen().end);
     scene.expect_done();
+    EXPECT_EQ(scene.totals(), totals);
   });
 }
 
-TEST(FollowingTheCluster, OneThatNoPlanFitsAsksOnceSaysWhyAndKeepsItsWorkForTheNodesReturn) {
+TEST(FollowingTheCluster, AndGoesBackToThatWorkIfTheNodesReturn) {
+  for_each_scene(20, [](Scene& scene) {
+    scene.strand();
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2; }));
+    const auto committed = scene.seen().kept.at(0).committed;
+    const std::uint64_t saved = scene.saved_step();
+    scene.pass(Seconds{scene.world.uniform(0, 100)});
+    const bool shrinks_again = scene.world.chance(0.5);
+    if (shrinks_again) scene.lose_all_but(kFewNodes);
+    scene.pass(Seconds(shrinks_again ? 60 : 0));
+    EXPECT_EQ(scene.seen().kept.size(), 1 + shrinks_again);
+    scene.bring_back();
+    ASSERT_TRUE(scene.within(
+        30, [&] { return scene.seen().following.key_offset == 0 && scene.computes(); }));
+    EXPECT_TRUE(std::ranges::includes(scene.seen().committed, committed));
+    EXPECT_GE(std::ranges::max(scene.status().gangs, {}, &GangStatus::current_step).current_step,
+              saved);
+    scene.expect_done();
+    EXPECT_EQ(scene.seen().plans, 3 + shrinks_again);
+  });
+}
+
+TEST(FollowingTheCluster, WorkThatIsDeletedBeforeItIsOvertakenIsCaught) {
+  for_each_scene(1, [](Scene& scene) {
+    scene.strand();
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2; }));
+    const Transaction dropping{
+        .puts = {{job_keys::storage(scene.job), ""}},
+        .prefix_deletes = {job_keys::sums(scene.job) + "0", job_keys::checkpoints(scene.job)}};
+    EXPECT_THAT([&] { scene.cluster.ledger().commit(dropping); },
+                testing::ThrowsMessage<Bug>(HasSubstr("was not overtaken")));
+  });
+}
+
+TEST(FollowingTheCluster, AClusterThatShrinksAndGrowsUnderFaultsCostsNoSavedWork) {
+  for_each_scene(40, [](Scene& scene) {
+    World& world = scene.world;
+    scene.strand();
+    const auto totals = scene.totals();
+    world.weather = {world.uniform(0, 0.05), world.uniform(0, 0.1), world.uniform(0, 0.05),
+                     world.uniform(0, 0.3)};
+    for (int round = 0; round < 8; ++round) {
+      scene.pass(Seconds{world.uniform(20, 70)});
+      strike(scene.cluster, world.chance(0.5) ? Fault::kKill : Fault::kPause,
+             world.below(kFewNodes), 0, Seconds{world.uniform(0.1, 25)});
+      scene.bring_back();
+      scene.pass(Seconds{world.uniform(0, 10)});
+      scene.lose_all_but(kFewNodes + world.below(kNodes - kFewNodes));
+    }
+    world.weather = {};
+    scene.expect_done();
+    EXPECT_EQ(scene.totals(), totals);
+  });
+}
+
+TEST(FollowingTheCluster,
+     OneThatNoPlanFitsAsksEverMoreRarelySaysWhyAndKeepsItsWorkForTheNodesReturn) {
   for_each_scene(20, [](Scene& scene) {
     scene.start_wide({.fewest_nodes = kNodes - 2});
     const std::uint64_t saved = scene.saved_step();
     scene.pass(Seconds{600});
-    EXPECT_EQ(scene.seen().needs, 2);  // To go on, and to begin again.
+    EXPECT_EQ(scene.seen().needs, 3);  // After 20 s, and then after 80 and 320 more.
     EXPECT_THAT(scene.status().reason, HasSubstr("no plan for these was found"));
     scene.bring_back();
     ASSERT_TRUE(scene.within(20, [&] { return scene.computes(); }));

@@ -13,27 +13,35 @@ namespace {
 constexpr double kChanceOfATurn = 0.3;  // At each of the coordinator's ticks.
 constexpr double kMostPlanningSeconds = 3, kMostCommitSeconds = 0.5;
 
-// It has the same steps, and needs all but two of the nodes.
+// It needs all but two of the nodes. Another layout has the same steps, and a fresh plan has a
+// quarter more, in twice the slices.
 Transaction following(Ledger& ledger, const PlanWanted& wanted, const Nature& nature) {
   const PlanNeed& need = wanted.need();
-  if (need.cluster.nodes < nature.fewest_nodes || (need.keeps_work() && !nature.can_go_on))
-    return refusing_plan(wanted, "simulated");
+  const bool goes_on = nature.can_go_on && wanted.record.submission->following->keeps_work;
+  if (need.cluster.nodes < nature.fewest_nodes ||
+      (need.cause == PlanNeed::Cause::kGrown && !goes_on))
+    return refusing_plan(wanted, Refused("simulated"));
   NewPlan plan{
       {.record = wanted.record, .plan = {.digest = digest(bytes_of(encode(wanted.record)))}}};
-  plan.stored.record.shape.min_nodes = need.cluster.nodes - 2;
-  plan.stored.record.shape.gang_size = need.cluster.nodes;
-  plan.following = {need.cluster.nodes, true};
-  if (!need.keeps_work()) return replacing_plan(wanted, plan);
-  const JobId& job = wanted.record.id;
+  JobShape& shape = plan.stored.record.shape;
+  shape.min_nodes = need.cluster.nodes - 2;
+  plan.following = {need.cluster.nodes, goes_on};
+  if (!goes_on) {
+    shape.slices *= 2;
+    shape.slice_steps = shape.slice_steps * 5 / 8;
+    shape.work *= 1.25;
+    return schedule::beginning_beside(ledger, wanted, plan);
+  }
+  shape.gang_size = need.cluster.nodes;
   schedule::Heirs heirs;
-  for (const auto& [place, manifest] : schedule::read_manifests(ledger, job))
+  for (const auto& [place, manifest] : schedule::read_manifests(ledger, wanted.record.id))
     heirs[manifest.id] = {manifest.position, manifest.step, {manifest.position}};
-  return going_on(wanted, plan, schedule::passing_on(ledger, job, plan.stored.plan.digest, heirs));
+  return schedule::going_on_with(ledger, wanted, plan, heirs);
 }
 
 Transaction meeting(Ledger& ledger, const PlanWanted& wanted, const Nature& nature) {
   if (wanted.need().follows_cluster()) return following(ledger, wanted, nature);
-  if (!nature.second_plan) return refusing_plan(wanted, "");
+  if (!nature.second_plan) return refusing_plan(wanted, Refused("simulated"));
   return replacing_plan(wanted, {{.record = {.shape = *nature.second_plan},
                                   .plan = {.digest = digest(bytes_of("second"))}}});
 }

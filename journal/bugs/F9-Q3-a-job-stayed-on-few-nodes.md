@@ -1,0 +1,13 @@
+# F9-Q3. A job stayed on few nodes for life
+
+Found by independent tests of limits, of checkpoints and of changes of plan.
+
+| how it showed | cause | fix |
+|---|---|---|
+| A job in parts stopped for new nodes in the middle of a stretch, was refused, and never asked again. | The refusal was held against the cluster's size. | The layout is taken if it has less time left, even with what it must make again. Otherwise the refusal is `NotNow`, and the job stops again after twice the wait. |
+| After a reboot of three nodes a job stayed on 7 of 12. | It was laid out for nine, less two to spare, and growth was measured against the nine. | It is measured against the seven. |
+| A proved job lost its proof to a new layout, and became slower. | The layout was priced before the proof was tried, and as one run. | A layout that will need a check is priced with that run. |
+
+**Tests.** `Allocate.AJobThatLeftNodesToSpareIsOfferedTheClusterThatHasReturned`. The other two rules were tried only with the testers' scripts.
+
+**Cost.** A job whose checkpoints always lie badly stops once for each doubling of its age.
