@@ -136,28 +136,39 @@ def environments(given, **options):
     return contract(tensors, environments=True, atol=atol, **options), exact
 
 
-def with_parity(given):
-    """Two more wires, which keep their parity, run along it. That multiplies its value by 2."""
-    even = np.indices([2] * 4).sum(0) % 2 == 0
-    last, tensors = len(given.tensors) - 1, []
-    for place, (array, labels) in enumerate(given.tensors):
-        wires = [(wire, cut) for cut in (place - 1, place) if 0 <= cut < last for wire in "uv"]
-        parity = even / 2 if len(wires) == 4 else np.eye(2)
-        tensors.append((np.multiply.outer(array, parity), (*labels, *wires)))
-    return tensors
+def on_a_lattice(given, width, has_sites=False):
+    """It rides on a lattice that keeps a parity. Returns the tensors, and the lattice's factor.
+
+    With sites, that is the factor of each setting of them whose parity is even.
+    """
+    sites = list(np.ndindex(max(-(-len(given.tensors) // width), width), width))
+    bonds = [(a, b) for a in sites for b in ((a[0] + 1, a[1]), (a[0], a[1] + 1)) if b in sites]
+    tensors = []
+    for site, (array, labels) in itertools.zip_longest(sites, given.tensors, fillvalue=(1, ())):
+        legs = [bond for bond in bonds if site in bond] + [f"site {site}"] * has_sites
+        is_even = np.indices([2] * len(legs)).sum(0) % 2 == 0
+        tensors.append((np.multiply.outer(array, is_even), (*labels, *legs)))
+    return tensors, 2 ** (len(bonds) - len(sites) + 1)
 
 
 def sectors(given):
-    return contract(with_parity(given), symmetry=True), given.times(2)
+    tensors, factor = on_a_lattice(given, 3)
+    return contract(tensors, symmetry=True), given.times(factor)
+
+
+def as_a_norm(given):
+    kets, factor = on_a_lattice(given, 6, has_sites=True)
+    tensors = [
+        (own, [label if str(label).startswith("site") else (layer, label) for label in labels])
+        for ket, labels in kets
+        for layer, own in (("ket", ket), ("bra", ket.conj()))
+    ]
+    return tensors, factor**2 * 2 ** (len(kets) - 1)
 
 
 def mirror(given):
-    tensors = []
-    for site, (array, labels) in enumerate(with_parity(given)):
-        ket = np.multiply.outer(array, [1, 1])
-        for layer, own in ("ket", ket), ("bra", ket.conj()):
-            tensors.append((own, [*((layer, label) for label in labels), f"site {site}"]))
-    norm = sum(part**2 for part in given.exact) * 4 * 2 ** len(given.tensors)
+    tensors, factor = as_a_norm(given)
+    norm = sum(part**2 for part in given.exact) * factor
     return contract(tensors, symmetry=True), (norm, 0)
 
 
@@ -188,6 +199,7 @@ KINDS = {
     "wide samples": wide(samples),
     "wide environments": wide(environments),
 }
+FEWER_SEEDS = {"mirror": 100, "48-bit exchanges": 2}  # Their jobs are large.
 
 # Where a guard is left out, and why. The kind must pass every input all the same.
 GAPS = {
@@ -208,9 +220,8 @@ def slow_links():
 @pytest.mark.parametrize("name", INPUTS)
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_hard_input_is_right_or_raises_in_every_kind_of_job(request, kind, name):
-    inputs, run = INPUTS[name](), KINDS[kind]
+    inputs, run = itertools.islice(INPUTS[name](), FEWER_SEEDS.get(kind)), KINDS[kind]
     if run is narrow:
-        inputs = itertools.islice(inputs, 3)
         run = functools.partial(run, client=request.getfixturevalue("slow_links"))
     must_answer = ("double", "wide") if kind.startswith("wide") else ("double",)
     beyond = 0
@@ -222,3 +233,60 @@ def test_a_hard_input_is_right_or_raises_in_every_kind_of_job(request, kind, nam
             continue
         beyond += error_of(result, exact) > min(10 * result.error_estimate, TOLERANCE)
     assert beyond == 0, GAPS.get(kind)
+
+
+@pytest.mark.parametrize("name", ["steep gauges", "columns that round alike"])
+def test_sectors_and_the_mirror_are_really_used(name):
+    given = next(iter(INPUTS[name]()))
+    for (tensors, _), words in (on_a_lattice(given, 3), "Z2"), (as_a_norm(given), "the mirror"):
+        path = sweep_path(len(tensors))
+        plan = harrow.plan(*zip(*tensors, strict=True), (), optimize=path, symmetry=True, threads=1)
+        assert words in str(plan)
+
+
+# A gauge that failed to cancel would be off by several percent, and raise a false alarm.
+
+
+@pytest.mark.parametrize("where", [{}, {"gang_size": 3}], ids=str)
+@pytest.mark.parametrize("factor", [1, 1j])
+@pytest.mark.parametrize("sizes", [(2, 3, 2), (6, 67, 48), (64, 4, 64, 4), (3, 4096)], ids=str)
+def test_the_gauge_of_a_sweep_changes_no_reading(client, sizes, factor, where):
+    """With bonds that pass several readings, lie on many tensors, are padded or span chunks."""
+    rng = np.random.default_rng(0)
+    bonds, tensors, readings = [(0, wire) for wire in range(len(sizes))], [], []
+
+    def add(*labels):
+        shape = [sizes[wire] for _, wire in labels]
+        tensors.append((factor * (rng.random(shape) - 0.1), labels))
+
+    def read(*groups, is_quadratic=False):
+        begin = len(tensors)
+        for labels in groups:
+            add(*labels)
+        readings.append((begin, len(tensors), *["quadratic"] * is_quadratic))
+
+    add(*bonds)
+    for step in range(1, 4):
+        read(*([bond] for bond in bonds), bonds[:1])
+        read([("row", 0), bonds[0]], is_quadratic=True)
+        add(bonds[-1])
+        add(bonds[0], (step, 0), bonds[1])
+        bonds[0] = step, 0
+    read(*([bond] for bond in bonds))
+    options = where and where | {"client": client}
+    result = contract(tensors, optimize=None, readings=readings, verify=True, **options)
+    assert all(one.error_estimate < 1e-10 for one in result)
+
+
+@pytest.mark.parametrize("options", [{}, {"sliced_indices": ["i", "k"]}, {"gang_size": 3}], ids=str)
+def test_nor_does_it_change_an_environment(client, options):
+    """With an index on three tensors, a diagonal, a lone index, padding and Fortran's order."""
+    rng = np.random.default_rng(0)
+    sizes = {"i": 6, "j": 67, "k": 3, "l": 2, "m": 16, "n": 12, "o": 5}
+    inputs = ["ijmn", "ikko", "ijl", "kmno"]
+    arrays = [1j * (rng.random([sizes[i] for i in axes]) - 0.2) for axes in inputs]
+    arrays[3] = np.asfortranarray(arrays[3])
+    where = {"client": client} if "gang_size" in options else {}
+    result = harrow.contract(arrays, inputs, (), environments=True, verify=True, **where, **options)
+    assert result.precision == "double"
+    assert all(one.error_estimate < 1e-10 for one in result.environments)

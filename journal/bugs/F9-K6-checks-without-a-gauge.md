@@ -23,6 +23,8 @@ Sweeps, their quadratic readings, eigenvalues, environments and the mirror have 
 
 No input is known that shows the fault in the mirror or in a search, since neither keeps the order of its steps.
 
+A new layout without blocks used to drop the mirror, and so would change the gauge in the middle of a check. That was found by reading, and format 9 had it too. Such a layout now keeps the mirror (`RelayoutInSectors`).
+
 A plan says whether it has the new gauge (`Checks::gauges_every_kind`), and gets it only once all nodes have format 10. So no run is partly with it and partly without. The wide noise has no bias, so runs may mix nodes with and without it.
 
 ## Cost

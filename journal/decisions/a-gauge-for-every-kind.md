@@ -17,4 +17,6 @@ Two cures for all kinds at once were reasoned about, and not built. A loud run m
 | eigenvalues | The bonds within the row. | The bonds between rows too. That is a similarity, which would make a normal row non-normal, and widen its error discs. The basis gives those bonds unrelated numbers anyway. |
 | wide | More noise on each total, after it has cancelled: a quarter of a term's, from a draw of its own. | A gauge. That was the first guess, but the last sum would still leave a whole number of last places. Reusing the terms' draw would be cheaper, but is small just when that number is 0. |
 
+The table's first "mirror" was no mirror: a small norm gets none, and nothing asserted that it did. `test_sectors_and_the_mirror_are_really_used` does now.
+
 The indices of a real form's outer products stay without a gauge. Those leaves are loaded as their marginals. The plan lists them, so that the gauge does not depend on the layout.

@@ -20,7 +20,7 @@ SectorStep first_step(const SectorTensor& tensor) {
 std::optional<Schedule> schedule_of(const Plan& plan, const Lineage& lineage,
                                     std::span<const ValueId> pinned) {
   const Program& program = plan.program;
-  Stem stem{program.charges};
+  Stem stem{.charges = program.charges, .keeps_images = true};
   std::vector<PlannedPass> passes;
   const auto add_step = [&](ValueId operand, SectorStep step) {
     passes.back().steps.push_back(stem.steps.size());

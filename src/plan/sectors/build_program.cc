@@ -38,7 +38,7 @@ Program build_program(const layout::Problem& problem, const Stem& stem,
   const auto is_whole = [](const PlannedPhase& one) {
     return one.phase.shape.block_cut.legs.empty();
   };
-  if (std::ranges::all_of(phases, is_whole)) program.charges.images = {};
+  if (!stem.keeps_images && std::ranges::all_of(phases, is_whole)) program.charges.images = {};
   std::vector<Operation>& operations = program.operations;
 
   ValueId running = 0, operand = 0;

@@ -15,6 +15,9 @@ struct Stem {
   // By step, whether a pass may end after it. If the charges have images, the tensor is then its
   // own.
   std::vector<bool> may_end;
+  // A run has begun with the mirror. Its checks' gauge depends on that, so the images must stay
+  // even in a layout that gains nothing by them.
+  bool keeps_images = false;
 };
 
 // Each operand has the layout of its node's modes. An index is sliced wholly or not at all. None if
