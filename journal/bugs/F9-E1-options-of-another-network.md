@@ -26,7 +26,7 @@ The rivals are now both laid out without a symmetry. That of a real form is not 
 |---|---|---|
 | `37f04efe` | 95 | 1 crash |
 | with both fixes | 1,336 | 0 |
-| the same, under the address and undefined-behaviour sanitizers | 200 | 0 |
+| the same, under the address and undefined-behaviour sanitizers | 226 | 0 |
 
 ## Tests
 

@@ -20,7 +20,7 @@ Python clients of format 9 keep the bug, since the rule is in them.
 
 ## Tests
 
-`Submission.NoNameHasTheFormOfAnIdOfAnyEra`, and the end of `test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destroyed`.
+`Submission.NoNameHasTheFormOfAnIdOfAnyEra`, `test_every_kind_of_call_is_picked_up_in_the_next_cluster`, and the end of `test_recover_rebuilds_all_that_was_confirmed_after_the_five_voters_are_destroyed`.
 
 ## Cost
 
