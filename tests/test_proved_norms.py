@@ -129,12 +129,33 @@ def test_a_proved_job_whose_run_underflows_keeps_that_run_and_is_measured() -> N
 @pytest.mark.usefixtures("eager")
 def test_a_proved_job_goes_on_from_its_checkpoint_on_smaller_nodes_and_keeps_its_proof() -> None:
     problem = physical_job("ipeps-d2", small=True)
-    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8) as cluster:
+    rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 7}
+    with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8, **rates) as cluster:
         job = support.submit(cluster.client(), problem, optimize=None, planning_seconds=0.3)
         support.eventually(lambda: saved_step(job) > 100)
         cut_power(cluster)
         nodes = cluster.layout["nodes"]
         with running([with_flags(node, memory=48 << 20, max_flops=35e9) for node in nodes]):
             assert_proved(problem, job.result(support.PATIENCE_SECONDS))
-            assert "it needs a fresh plan" not in logs_of(cluster)
+            assert f"{job.id}: its plan fits" in logs_of(cluster)
+            assert most_resumed_from(logs_of(cluster), job) > 0
+
+
+@pytest.mark.usefixtures("eager")
+@pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
+def test_a_proved_job_keeps_its_proof_under_another_layout() -> None:
+    problem = physical_job("ipeps-d2", small=True)
+    slow = {"max_flops": 2e7, "core_flops": 2e7, "network_rate": 1e9, "disk_rate": 1e9}
+    with harrow.LocalCluster(12, "128MiB", cores=12, checkpoint_seconds=3600, **slow) as cluster:
+        client = cluster.client()
+        later = [node.id for node in client.nodes() if not node.voter]
+        draining = ["drain", "--dir", cluster.directory, *later]
+        assert support.run_command(*draining).returncode == 0
+        job = support.submit(client, problem, optimize=None, planning_seconds=0.3)
+        support.eventually(lambda: job.status().fraction_done > 0.02)
+        assert support.run_command(*draining, "--undo").returncode == 0
+        support.eventually(lambda: f"{job.id}: planned again" in logs_of(cluster))
+        cut_power(cluster)
+        with running([with_flags(node, max_flops=35e9) for node in cluster.layout["nodes"]]):
+            assert_proved(problem, job.result(support.PATIENCE_SECONDS))
             assert most_resumed_from(logs_of(cluster), job) > 0

@@ -4,10 +4,11 @@ Found by independent tests of limits, of checkpoints and of changes of plan.
 
 | how it showed | cause | fix |
 |---|---|---|
-| A job in parts stopped for new nodes in the middle of a stretch, was refused, and never asked again. | The refusal was held against the cluster's size. | The layout is taken if it has less time left, even with what it must make again. Otherwise the refusal is `NotNow`, and the job stops again after twice the wait. |
+| A job in parts stopped for new nodes in the middle of a stretch, was refused, and never asked again. | The refusal was held against the cluster's size. | The refusal is `NotNow`, and the job stops again after twice the wait. From its second stop on, it takes a layout that must make work again, if that still ends much sooner. |
+| A lattice that was swept from both ends stopped with 67% saved, and went on from 50%. | A checkpoint was taken over if half of its work could be, and the rest was not priced. | The same rule. At a first stop at most 5% of a run is made again. |
 | After a reboot of three nodes a job stayed on 7 of 12. | It was laid out for nine, less two to spare, and growth was measured against the nine. | It is measured against the seven. |
 | A proved job lost its proof to a new layout, and became slower. | The layout was priced before the proof was tried, and as one run. | A layout that will need a check is priced with that run. |
 
-**Tests.** `Allocate.AJobThatLeftNodesToSpareIsOfferedTheClusterThatHasReturned`. The other two rules were tried only with the testers' scripts.
+**Tests.** `Allocate.AJobThatLeftNodesToSpareIsOfferedTheClusterThatHasReturned`. `Growth.*` in `node/accept/following.test.cc` has the other rules.
 
 **Cost.** A job whose checkpoints always lie badly stops once for each doubling of its age.

@@ -52,6 +52,8 @@ void add_files(const PlanWanted& wanted, const NewPlan& plan, Transaction& chang
 
 Transaction ending_need(const PlanWanted& wanted, Progress progress, Transaction change) {
   const JobId& job = wanted.record.id;
+  // What was no faster than one plan may well be faster than the next.
+  if (wanted.need().cause != PlanNeed::Cause::kGrown) progress.following.asked_to_grow = 0;
   progress.need.reset();
   progress.trouble.clear();
   std::ranges::copy(wanted.unchanged, std::back_inserter(change.conditions));

@@ -26,11 +26,6 @@ constexpr Seconds kHarmlessTime{60};
 // way. If that is more than this share of a run, the old plan is kept.
 constexpr double kMostShareRedone = 0.05;
 
-// Of one run, which may have several checkpoints.
-struct Shares {
-  double done = 0, kept = 0;
-};
-
 // A job that grows must be able to go back to the nodes that it had, and to run beside the others.
 Bytes memory_to_keep_within(const PlanWanted& wanted, const ClusterCensus& census) {
   const ClusterSize live = size_of(census.live);
@@ -94,16 +89,16 @@ bool needs_further_run(const Plan& plan) {
          !plan.norm_proof && !plan.certificate;
 }
 
-// What it cannot take over must be overtaken.
-void require_faster(const Plan& plan, const Plan& old,
-                    const std::map<std::uint64_t, Shares>& runs) {
+void require_faster(const Plan& plan, const Plan& old, const std::map<std::uint64_t, Shares>& runs,
+                    std::uint32_t stops) {
   const bool adds_run = needs_further_run(plan) && !needs_further_run(old);
-  const double time = (1 + adds_run) * plan.prediction.time / old.prediction.time;
-  if (time > schedule::kMostTimeOfFasterPlan)
-    throw Refused("another layout would take {:.0f}% of the time of its own", 100 * time);
+  const double time = plan.prediction.time / old.prediction.time;
+  if ((1 + adds_run) * time > schedule::kMostTimeOfFasterPlan) {
+    throw Refused("another layout would take {:.0f}% of the time of its own",
+                  100 * (1 + adds_run) * time);
+  }
   for (const auto& [slot, run] : runs) {
-    if (time * (1 - run.kept / (1 + adds_run)) >
-        schedule::kMostTimeOfFasterPlan * (1 - run.done + kMostShareRedone))
+    if (!may_grow_from(run, time, adds_run, stops))
       throw NotNow("another layout could take over too little from the place of its checkpoint");
   }
 }
@@ -158,6 +153,14 @@ void prepare_unhindered(const Prepare& prepare, const AdjustCensus& adjust) {
 }
 
 }  // namespace
+
+bool may_grow_from(Shares run, double time, bool adds_run, std::uint32_t stops) {
+  const bool keeps_all = run.done - run.kept <= kMostShareRedone;
+  if (keeps_all && !adds_run) return true;
+  const bool has_overtaken =
+      time * (1 - run.kept + adds_run) <= schedule::kMostTimeOfFasterPlan * (1 - run.done);
+  return has_overtaken && (keeps_all || stops > 1);
+}
 
 ClusterSize size_of(const ClusterView& cluster) {
   return {static_cast<Rank>(cluster.caps.size()),
@@ -233,7 +236,7 @@ Plan plan_to_go_on(Plan& old, const LeafFile& leaves, schedule::Manifests manife
   if (plan.checks.audited) plan.norm_proof = prove(plan);
   if (has_grown) {
     retime(old, gang_profile(census, old.gang_size));
-    require_faster(plan, old, runs);
+    require_faster(plan, old, runs, wanted.progress.following.stops_to_grow);
   }
   return plan;
 }

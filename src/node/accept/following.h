@@ -29,6 +29,16 @@ void keep_to_live_nodes(ClusterCensus& census, const PlanNeed& need);
 // would hold the nodes that are left to little purpose.
 void require_bearable(const JobShape& fresh, const JobShape& old, const PlanNeed& need);
 
+// Of one run: what its checkpoints hold, and what another layout can take over.
+struct Shares {
+  double done = 0, kept = 0;
+};
+
+// Whether a job takes a layout whose runs take `time` times as long, and that may need one more run
+// as a check. If that would make work again, it must end much sooner all the same, and the job must
+// have stopped for it before: most places of a checkpoint cost nothing.
+bool may_grow_from(Shares run, double time, bool adds_run, std::uint32_t stops);
+
 // What a new plan takes over from a job's present one.
 struct Handing {
   enum class Kind {

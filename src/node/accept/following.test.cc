@@ -56,5 +56,19 @@ TEST_F(AnyCluster, ARefusalIsFinalOnlyIfItHoldsForAll) {
   EXPECT_THAT(tried_, ElementsAre(5));
 }
 
+TEST(Growth, MakesSavedWorkAgainOnlyAtASecondStopAndToEndMuchSooner) {
+  EXPECT_TRUE(may_grow_from({.done = 0.67, .kept = 0.66}, 0.7, false, 1));
+  EXPECT_FALSE(may_grow_from({.done = 0.67, .kept = 0.5}, 0.3, false, 1));
+  EXPECT_TRUE(may_grow_from({.done = 0.67, .kept = 0.5}, 0.3, false, 2));
+  EXPECT_FALSE(may_grow_from({.done = 0.67, .kept = 0.5}, 0.6, false, 9));
+  EXPECT_FALSE(may_grow_from({.done = 0.98, .kept = 0.9}, 0.3, false, 9));
+}
+
+TEST(Growth, CountsTheCheckThatReplacesALostProof) {
+  EXPECT_TRUE(may_grow_from({.done = 0.13, .kept = 0.13}, 0.55, false, 1));
+  EXPECT_FALSE(may_grow_from({.done = 0.13, .kept = 0.13}, 0.55, true, 1));
+  EXPECT_TRUE(may_grow_from({.done = 0.13, .kept = 0.13}, 0.3, true, 1));
+}
+
 }  // namespace
 }  // namespace harrow
