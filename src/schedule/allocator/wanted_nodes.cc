@@ -38,14 +38,16 @@ Loans spare_wanted_nodes(std::set<NodeId> wanted, const Queue& queue, const Node
 
   const NodeId planner = *first;
   Loans loans = allocate_among(with_draining(nodes, wanted));
+  // Each that is taken back costs a search, so they are as few as will do.
   std::set<JobId> overdue;
-  for (const auto& [job, loan] : loans) {
-    if (!has_waited_too_long(loan, queue.at(job), now)) continue;
-    for (const Borrowed& one : otherwise.at(job).nodes) {
-      if (wanted.erase(one.node.id) > 0) overdue.insert(job);
+  for (const auto& [job, with_all] : otherwise) {
+    for (const Borrowed& one : with_all.nodes) {
+      if (!has_waited_too_long(loans.at(job), queue.at(job), now)) break;
+      if (wanted.erase(one.node.id) == 0) continue;
+      overdue.insert(job);
+      loans = allocate_among(with_draining(nodes, wanted));
     }
   }
-  if (!overdue.empty()) loans = allocate_among(with_draining(nodes, wanted));
   for (auto& [job, loan] : loans) {
     // A node that is borrowed has not left the cluster.
     const Loan& with_all = otherwise.at(job);
