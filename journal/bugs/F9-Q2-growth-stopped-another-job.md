@@ -10,4 +10,6 @@ Found by an independent test of limits.
 
 **Tests.** `GoingOnTest.ALayoutForMoreNodesStillFitsThoseThatItMustKeepWithin`, and the totals in the simulator's `FollowingTheCluster`.
 
+A later test added eleven hosts that could not reach each other. The job's need rose from five to eight, and it computed no more. Its need can no longer rise so, but that scene was not run again. Offers still count every node that has a lease.
+
 **Cost.** A job whose steps run in parts keeps them on the larger cluster, and so gains less than a fresh plan would. A fresh plan for a cluster that has shrunk may still need all of it.

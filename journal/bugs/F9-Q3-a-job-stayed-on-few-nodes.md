@@ -11,4 +11,6 @@ Found by independent tests of limits, of checkpoints and of changes of plan.
 
 **Tests.** `Allocate.AJobThatLeftNodesToSpareIsOfferedTheClusterThatHasReturned`. `Growth.*` in `node/accept/following.test.cc` has the other rules.
 
+**Still open.** A job with slices, environments, readings or samples that was accepted during an outage keeps its plan for the few nodes. It could begin a fresh plan beside that, as it does when nodes leave. The expected failure is `FollowingTheCluster.OneThatNeedsAFreshPlanToUseTheNodesThatReturnDoesNotAskForItYet`.
+
 **Cost.** A job whose checkpoints always lie badly stops once for each doubling of its age.

@@ -4,6 +4,7 @@
 //   - a job that needs a plan gets one, or says why not; and
 //   - no fault at any moment of a change breaks a promise, or makes a job flap between plans.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <spdlog/spdlog.h>
 
 #include "base/version.h"
@@ -258,6 +259,16 @@ TEST(FollowingTheCluster, AJobWhoseClusterTriplesTakesAllOfItAndLosesNoStep) {
     ASSERT_TRUE(scene.within(20, [&] { return scene.seen().loan.nodes.size() == kNodes; }));
     scene.expect_done();
     EXPECT_EQ(scene.seen().plans, 2);
+  });
+}
+
+// An expected failure: see F9-Q3. Only a job that another layout can serve takes new nodes.
+TEST(FollowingTheCluster, OneThatNeedsAFreshPlanToUseTheNodesThatReturnDoesNotAskForItYet) {
+  for_each_scene(1, [](Scene& scene) {
+    scene.keeps_work = false;
+    scene.start_narrow();
+    const bool asks = scene.within(120, [&] { return scene.seen().needs > 0; });
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(asks), "asks");
   });
 }
 
