@@ -23,7 +23,7 @@ from .expectations import read_state
 from .jobs import ROUNDING, Jobs, ZeroNorm, jobs_of_call
 from .lattice import Lattice
 from .states import Array, State, Tensor, is_state, neighbours_in
-from .terms import Term, norm_of, read_terms
+from .terms import Term, finite, norm_of, read_terms
 
 _HIGHEST_ORDER = 16
 _SHARE_OF_TOLERANCE = 0.25  # A quotient has the errors of two entries.
@@ -46,14 +46,20 @@ def moments(
         plain, symmetric, fermions = read_state(state)
         if fermions:
             raise Refused("`moments` takes no state of fermions; use `correlations`")
-        matrices = _by_site(*read_terms(terms, plain.dimensions, symmetric))
+        read, coefficients = read_terms(terms, plain.dimensions, symmetric)
+        matrices = _by_site(read, coefficients)
+        listed = {site: np.ones(len(matrix), bool) for site, matrix in matrices.items()}
+        if symmetric:  # A power passes through the charges that its site lacks.
+            for site, operators in _operators_by_site(terms, read).items():
+                matrix, listed[site] = symmetric.whole_sum(operators, site)
+                matrices[site] = finite(matrix, f"the term on {site!r:.80}")
         scale = math.fsum(map(norm_of, matrices.values())) or 1.0
         if not math.isfinite(scale):
             raise Refused("the terms' norms add up to more than a double holds; scale them")
         neighbours = neighbours_in(state) if is_state(state) else None
         sites = Lattice(tuple(plain.dimensions), neighbours).snake()
         chain = {site: matrices[site] / scale for site in sites if site in matrices}
-        arrays, inputs = zip(*plain.around(_counter(plain, chain, order)), strict=True)
+        arrays, inputs = zip(*plain.around(_counter(plain, chain, listed, order)), strict=True)
         network = as_network(arrays, inputs, [("counter", len(chain))])
         [found] = jobs.run([(network, {"tolerance": jobs.tolerance * _SHARE_OF_TOLERANCE})])
         are_real = all(np.array_equal(one, one.conj().T) for one in matrices.values())
@@ -72,12 +78,27 @@ def _by_site(terms: list[Term], coefficients: Array | None) -> dict[Hashable, Ar
     return matrices
 
 
-def _counter(state: State, matrices: dict[Hashable, Array], order: int) -> list[Tensor]:
+def _operators_by_site(terms: Any, read: list[Term]) -> dict[Hashable, list[Any]]:
+    """As the caller gave them: each is an array, or a product of one."""
+    operators: dict[Hashable, list[Any]] = {}
+    for term, given in zip(read, getattr(terms, "terms", terms).values(), strict=True):
+        own = given if isinstance(given, list | tuple) else [given]
+        operators.setdefault(term.sites[0], []).extend(own)
+    return operators
+
+
+def _counter(
+    state: State, matrices: dict[Hashable, Array], listed: dict[Hashable, Array], order: int
+) -> list[Tensor]:
+    """`listed` says which of a matrix's states its site has."""
     tensors: list[Tensor] = [(np.eye(order + 1)[0], (("counter", 0),))]
     for place, (site, matrix) in enumerate(matrices.items()):
-        legs = state.operator((site,), matrix)[1]
-        powers = np.array([np.linalg.matrix_power(matrix, n) for n in range(order + 1)])
-        if len(matrix) == 2 and (matrix[0, 1] or matrix[1, 0]):  # The engine sees a diagonal.
+        on_site: Any = (..., *np.ix_(listed[site], listed[site]))
+        legs = state.operator((site,), matrix[on_site])[1]
+        powers = np.array([np.linalg.matrix_power(matrix, n) for n in range(order + 1)])[on_site]
+        if len(matrix) == 2 == listed[site].sum() and (
+            matrix[0, 1] or matrix[1, 0]
+        ):  # The engine sees a diagonal.
             pair, powers = _in_two_matrices(matrix, order)
             tensors.append((pair, (("choice", place), *legs)))
             legs = (("choice", place),)

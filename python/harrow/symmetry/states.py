@@ -146,6 +146,18 @@ class SymmetricState:
         )
         return product
 
+    def whole_sum(self, operators: Sequence[Any], site: Hashable) -> tuple[Array, Array]:
+        """Their sum's matrix with all of their charges, and which of its states the site has."""
+        operators, [own] = list(map(in_blocks, operators)), self._bases_of((site,))
+        sizes, what = dict(own.sizes), f"the term on {site!r:.80}"
+        for index in (index for operator in operators for index in operator.indices):
+            if any(sizes.setdefault(q, size) != size for q, size in index.chargemap.items()):
+                raise Refused(f"{what} has the sectors {index.chargemap}, but also {sizes}")
+        basis = Basis(sizes)
+        matrix = np.sum([dense(one, [basis, basis], what) for one in operators], 0)
+        is_listed = np.array([charge in own.sizes for charge in basis.charges()])
+        return matrix.astype(np.result_type(matrix, float)), is_listed
+
     def norm_with_identities(
         self, groups: Sequence[Sites], whole: bool = False
     ) -> list[tuple[Array, Labels]]:
