@@ -54,6 +54,7 @@ ResultSummary write_outputs(const Plan& plan, const SumLayout& layout, RangeSum&
                             File& result) {
   const ElementType type = layout.element;
   std::vector<ResultSummary> summaries;
+  summaries.reserve(layout.output_starts.size() - 1);
   std::vector<std::byte> scaled(layout.chunk_bytes());
   std::vector<Complex> elements;
   std::uint64_t written = 0, low_offset = 0;

@@ -266,6 +266,10 @@ MemoryBound bound_memory(const Program& program, BlockShare block_share) {
     bound.further_slices = (program.slices_at_once - 1) * (bound.total() - kProcessBytes) +
                            program.slices_at_once * kHeldResultBytes;
   }
+  // Any member may add the runs up afterwards, with the plan but no pool.
+  const Bytes adding_up =
+      fixed_overhead(1) + bound.plan + program.environments.size() * kAddedOutputBytes;
+  bound.process += adding_up - std::min(adding_up, bound.total());
   return bound;
 }
 

@@ -37,6 +37,9 @@ inline constexpr Bytes kBlockBytesPerPin = 32 * KiB;
 inline constexpr Bytes kPinRecordBytes = 160;
 // Slices that run side by side each keep this much of their results until it is their turn to add.
 inline constexpr Bytes kHeldResultBytes = 256 * KiB;
+// Adding up a job holds this much for each reading or environment: what three runs say of it, the
+// evidence and the verdict. Up to 900 bytes were measured, with two runs in hand.
+inline constexpr Bytes kAddedOutputBytes = 1280;
 // A compute thread's stack, as far as it is touched, and its generated kernels.
 inline constexpr Bytes kThreadBytes = 352 * KiB;
 // The executor's and the transport's records of one piece.

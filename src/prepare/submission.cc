@@ -17,15 +17,18 @@ using nlohmann::json;
 // Nothing valid nests deeper than a path inside the options, and printing a value recurses.
 constexpr int kMaxDepth = 4;
 
-json parse_json(std::string_view text, std::string_view what) {
+// A legend may be long, since its numbers take less memory than other values.
+json parse_json(std::string_view text, std::string_view what, bool is_legend = false) {
   MemoryBudget(kOptionsTokenMemory)
       .spend_on_tokens(text, fmt::format("a string or gap in {}", what));
   std::size_t listed = 0;
-  const auto check = [&](int depth, json::parse_event_t event, json&) {
+  const auto check = [&](int depth, json::parse_event_t event, json& parsed) {
     // No option is an object, and for each one in a list the parser would search the whole list.
     if (depth > (event == json::parse_event_t::object_start ? 0 : kMaxDepth)) {
       throw Refused("cannot read {}: the JSON nests too deeply", what);
     }
+    if (event == json::parse_event_t::key) is_legend = parsed == "legend";
+    if (is_legend && event == json::parse_event_t::value && parsed.is_number()) return true;
     listed = event == json::parse_event_t::value ? listed + 1 : 0;
     if (listed > kMaxListedValues) {
       throw Refused("cannot read {}: a list has over {} values", what, kMaxListedValues);
@@ -212,6 +215,23 @@ json or_null(const std::optional<T>& value) {
   return value ? json(*value) : json();
 }
 
+// A quadratic stretch stands for one reading of each of its tensors. One that is out of place stays
+// as it is, for the planner to refuse.
+std::vector<Reading> one_by_one(const std::vector<Reading>& given, const Network& network) {
+  std::vector<Reading> readings;
+  std::uint32_t first = 0;
+  for (const auto [begin, end, is_quadratic] : given) {
+    if (is_quadratic && first <= begin && begin < end && end <= network.inputs.size()) {
+      for (std::uint32_t leaf = begin; leaf < end; ++leaf)
+        readings.push_back({leaf, leaf + 1, true});
+    } else {
+      readings.push_back({begin, end, is_quadratic});
+    }
+    first = std::max(first, end);
+  }
+  return readings;
+}
+
 Indices indices_named(const Network& network, const std::vector<std::string>& labels,
                       std::string_view role) {
   Indices indices;
@@ -245,7 +265,7 @@ std::vector<Reading> parse_readings(std::string_view text) {
 }
 
 std::vector<double> parse_legend(std::string_view text) {
-  return Option{"legend", parse_json(text, "the legend")}.numbers();
+  return Option{"legend", parse_json(text, "the legend", /*is_legend=*/true)}.numbers();
 }
 
 std::vector<std::string> parse_labels(std::string_view option, std::string_view text) {
@@ -262,7 +282,7 @@ PlanOptions plan_options(const PlanRequest& request, const Network& network) {
                       .symmetry = request.found_symmetry,
                       .insists_on_symmetry = request.symmetry == true,
                       .samples = request.samples,
-                      .readings = request.readings,
+                      .readings = one_by_one(request.readings, network),
                       .reserved_bytes = request.reserved_bytes};
   if (request.planning_seconds) options.budget = Seconds(*request.planning_seconds);
   options.sliced = indices_named(network, request.sliced_indices, "to be sliced");

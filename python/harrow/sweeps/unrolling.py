@@ -15,6 +15,7 @@ from ..network import Labels, Network, as_network, in_doubles_only
 from ..result import Result, of_problems
 
 _MOST_TENSORS = 1_000_000  # A longer list would take minutes to make, and no node could plan it.
+_MOST_LISTED = 4000  # Beyond so many quadratic readings, those of each time travel as one stretch.
 
 
 @dataclass(frozen=True)
@@ -79,11 +80,13 @@ def unrolled(
     listed = _List()
     bonds, done = listed.add(start, ()), 0
     readings = []
+    in_stretches = len(times) * len(ends) > _MOST_LISTED and all(one.is_quadratic for one in ends)
     for time in times:
         for step in steps[done:time]:
             bonds = listed.add(step, bonds)
         done = time
-        readings += [listed.add_reading(end, bonds) for end in ends]
+        own = [listed.add_reading(end, bonds) for end in ends]
+        readings += [(own[0][0], *own[-1][1:])] if in_stretches else own
     if last:
         readings.append(listed.add_reading(last, bonds))
     network = in_doubles_only(

@@ -45,9 +45,10 @@ std::string take_options(File& body, Bytes limit) {
   }
   if (!line.starts_with('{')) return "{}";
   if (end == std::string::npos) {
-    const std::string rule =
-        fmt::format("the options must be one line of at most {}, followed by the .npz file",
-                    format_bytes(limit));
+    const std::string rule = fmt::format(
+        "the options must be one line of at most {}, followed by the .npz file; a longer `path`, "
+        "or a sweep with more lengths, steps or terms, needs a node with more memory",
+        format_bytes(limit));
     if (body.size() > limit) throw TooLarge("{}", rule);
     throw Refused("{}", rule);
   }

@@ -32,8 +32,6 @@ void check_order(const Network& network, std::span<const Reading> readings) {
   if (readings.back().is_quadratic)
     throw Refused("the last reading cannot be quadratic: it must close the open indices");
   for (const auto [begin, end, is_quadratic] : readings) {
-    if (is_quadratic && end - begin != 1)
-      throw Refused("the reading [{}, {}] is quadratic, so it must be one tensor", begin, end);
     if (begin < first || end <= begin) {
       throw Refused("the reading [{}, {}] must begin at tensor {} or later, and end after that",
                     begin, end, first);
@@ -43,6 +41,10 @@ void check_order(const Network& network, std::span<const Reading> readings) {
   if (first != network.inputs.size()) {
     throw Refused("the last reading must end at {}, the number of tensors, and not at {}",
                   network.inputs.size(), first);
+  }
+  for (const auto [begin, end, is_quadratic] : readings) {
+    if (is_quadratic && end - begin != 1)
+      throw Refused("the reading [{}, {}] is quadratic, so it must be one tensor", begin, end);
   }
 }
 
