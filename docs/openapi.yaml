@@ -553,14 +553,14 @@ components:
         precision: {enum: [double, wide], description: "Left out, a job goes on in wide arithmetic if doubles lose its digits (wide-arithmetic.md)."}
         probe: {type: boolean, description: "Whether to audit an answer that a second run checks too. Left out, it is not (accuracy.md)."}
         environments: {type: boolean, default: false, description: "Also gives the value's derivative by every tensor (environments.md). No index may be open."}
-        readings: {type: array, items: {type: array, items: {oneOf: [{type: integer}, {enum: [quadratic]}]}, minItems: 2, maxItems: 3}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors, or [begin, end, quadratic] (sweeps.md)."}
+        readings: {type: array, items: {type: array, items: {oneOf: [{type: integer}, {enum: [quadratic]}]}, minItems: 2, maxItems: 3}, description: "Makes the job a sweep, which gives a number for each of these stretches [begin, end) of its tensors, or for each tensor of [begin, end, quadratic] (sweeps.md)."}
         legend: {type: array, items: {type: number}, description: "Says what a sweep's readings mean, and is copied into its result (formats/environments.md)."}
         eigenvalues: {type: integer, minimum: 1, maximum: 32, description: "The network is a row of a lattice, and the job gives so many of its largest eigenvalues (eigenvalues.md)."}
         before: {type: array, items: {type: [string, integer]}, description: The labels that such a row takes.}
         after: {type: array, items: {type: [string, integer]}, description: "The labels that it hands on, in the same order."}
         krylov_vectors: {type: integer, minimum: 6, maximum: 96, description: How many vectors the search for eigenvalues holds. By default the planner chooses.}
         vectors: {type: boolean, default: false, description: "Whether that search gives its eigenvectors too (formats/environments.md)."}
-        most_products: {type: integer, minimum: 2, maximum: 20000, description: "How often that search may multiply by the row. By default 1,000, and 250 for each eigenvalue."}
+        most_products: {type: integer, minimum: 2, maximum: 20000, description: "How often that search may multiply by the row. By default 1,000, and 250 for each eigenvalue; up to four times that for vectors of middling size."}
         symmetry: {type: boolean, description: "By default an abelian symmetry is found from the exact zeros, and used if that is faster.
           False looks for none, and true uses it wherever it can. See symmetry.md."}
         whole_tensors: {type: boolean, default: false, description: "Never splits tensors of low rank in two, joins the indices of diagonal ones, or writes a norm in real numbers (accuracy.md)."}

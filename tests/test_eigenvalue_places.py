@@ -120,3 +120,45 @@ def test_a_search_whose_products_underflow_is_right_or_raises(options):
                 assert abs(first * 1e290) < 1
             else:
                 assert float(first.log().real) / np.log(10) == pytest.approx(due, abs=1e-9)
+
+
+@pytest.mark.parametrize("coupling", [1.7, 3])
+def test_the_leading_vector_of_a_positive_row_is_not_mixed_however_close_the_next_is(coupling):
+    result = ising(10, coupling).eigenvalues(2, vectors=True)
+    assert result.value[1] / result.value[0] == pytest.approx(1, abs=1e-14)
+    assert_has_its_parity_or_raises(result.vectors)
+
+
+@pytest.mark.xfail(strict=True, reason="see docs/known-issues.md")
+def test_nor_are_the_vectors_of_any_two_eigenvalues_that_doubles_cannot_tell_apart():
+    matrix = np.diag([1, 1, 0.5, 0.25])
+    matrix[0, 1] = matrix[1, 0] = 1e-20
+    for vector in passed(of_matrix(matrix, 2, vectors=True).vectors).values():
+        assert np.allclose(abs(vector[:2]), 0.5**0.5, 0, 1e-10)
+
+
+# Of 4,300 such rows, these passed with the second largest eigenvalue.
+@pytest.mark.parametrize("seed", [1000166, 1000355, 1000443, 1000614, 1001349, 1001447, 2001352])
+def test_a_sensitive_eigenvalue_that_a_restart_has_discarded_is_not_overlooked(seed):
+    """A weak link closes a chain, and a crowd just below its eigenvalue fills the basis."""
+    rng = np.random.default_rng(seed)
+    size, link = int(rng.choice([2, 2, 3, 4])), 10 ** rng.uniform(-17, -15.5)
+    crowd = int(rng.integers(3, 12))
+    vectors = int(crowd + size + rng.integers(3, 9))
+    lead = link ** (1 / size) * rng.uniform(0.7, 0.99) ** (1 / size)
+    ring = (1 + lead * 0.99) * np.exp(2j * np.pi * (np.arange(crowd) + 1) / (crowd + 1.5))
+    rest = rng.uniform(-1, 1, 40) * rng.choice([0.01, 0.1, 0.4, 0.7])
+    matrix = np.diag([*[1] * size, -(1 + lead), *ring, *rest])
+    matrix[:size, :size] += np.eye(size, k=1)
+    matrix[size - 1, 0] = link
+    assert not passed(of_matrix(matrix, 1, krylov_vectors=vectors, most_products=150))
+
+
+def test_the_leading_eigenvalue_of_a_slow_exclusion_process_passes_by_default():
+    width, hop = 14, np.eye(4)
+    hop[1:3, 2] = 0.1, 0.9
+    before, middle, after = ([(side, k) for k in range(width)] for side in "abc")
+    inputs = [(*middle[k : k + 2], *before[k : k + 2]) for k in range(0, width, 2)]
+    inputs += [(after[k - 1], after[k], middle[k - 1], middle[k]) for k in range(0, width, 2)]
+    row = harrow.transfer([hop.reshape(2, 2, 2, 2)] * width, inputs, before, after)
+    assert np.allclose(row.eigenvalues(1).value, 1, 0, 1e-10)

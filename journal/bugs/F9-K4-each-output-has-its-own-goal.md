@@ -31,6 +31,10 @@ Tests: `tests/test_eigenvalue_places.py`.
 ## What is left
 
 A doublet that is split by 1e-20 and an exact one give the same products in doubles, so no search in doubles can tell them apart. To raise for both would refuse every multiplet.
+`test_nor_are_the_vectors_of_any_two_eigenvalues_that_doubles_cannot_tell_apart` shows it, as an expected failure.
+
+The commonest case is decided by a theorem. If all of a row's tensors are positive, its largest eigenvalue is simple (Perron), so that vector raises if the search sees a copy. That covers ordered Ising and Potts rows of bond matrices, at any coupling.
+It does not cover their excited doublets, or the same rows as vertices with zeros. Rows without negative entries cannot all be treated so: the sectors of a stochastic row give true copies.
 
 ## Cost
 

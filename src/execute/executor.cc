@@ -32,6 +32,7 @@ class Executor::Member {
   explicit Member(const ExecutorSetup& setup)
       : context_(setup),
         loader_(std::in_place, context_, setup.leaf_file),
+        leaf_file_(setup.leaf_file),
         sum_layout_(setup.plan),
         room_for_all_phases_(setup.room_for_all_phases) {
     context_.count_done = [this](double share) { count_done(share); };
@@ -79,7 +80,7 @@ class Executor::Member {
       }
       if (!context_.program.krylov) {
         collect_result(context_, sum_layout_, slice, sum());
-      } else if (krylov::collect_if_finished(context_, sum_layout_, sum())) {
+      } else if (krylov::collect_if_finished(context_, leaf_file_, sum_layout_, sum())) {
         break;
       }
       position.operation = first_operation(slice + 1);
@@ -97,7 +98,9 @@ class Executor::Member {
     HARROW_CHECK(helpers_.empty() && !context_.plan.certificate);
     invariants_.reset();
     loader_.reset();
-    if (leaf_file) loader_.emplace(context_, *leaf_file);
+    if (!leaf_file) return;
+    leaf_file_ = *leaf_file;
+    loader_.emplace(context_, leaf_file_);
   }
 
   void abort() {
@@ -499,6 +502,7 @@ class Executor::Member {
 
   Context context_;
   std::optional<Loader> loader_;
+  LeafFile leaf_file_;  // The loader's.
   const SumLayout sum_layout_;
   const Bytes room_for_all_phases_;
   std::optional<RangeSum> sum_;

@@ -36,6 +36,14 @@ bool all_entries_of(LeafReader& leaves, std::size_t tensor, const auto& holds) {
   return true;
 }
 
+bool all_entries(const LeafFile& leaf_file, const auto& holds) {
+  LeafReader leaves(leaf_file);
+  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
+    if (!all_entries_of(leaves, tensor, holds)) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool all_non_negative(const LeafFile& leaf_file) {
@@ -50,14 +58,14 @@ bool all_non_negative(const LeafFile& leaf_file) {
 }
 
 bool all_counts(const LeafFile& leaf_file) {
-  const auto holds = [](Complex entry) {
+  return all_entries(leaf_file, [](Complex entry) {
     return entry.real() >= 0 && entry.imag() == 0 && entry.real() == std::trunc(entry.real());
-  };
-  LeafReader leaves(leaf_file);
-  for (std::size_t tensor = 0; tensor < leaves.tensors(); ++tensor) {
-    if (!all_entries_of(leaves, tensor, holds)) return false;
-  }
-  return true;
+  });
+}
+
+bool all_positive(const LeafFile& leaf_file) {
+  return all_entries(leaf_file,
+                     [](Complex entry) { return entry.real() > 0 && entry.imag() == 0; });
 }
 
 double rounding_bound(const Plan& plan) {

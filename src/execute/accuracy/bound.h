@@ -18,6 +18,7 @@
 namespace harrow {
 
 bool all_non_negative(const LeafFile& leaf_file);
+bool all_positive(const LeafFile& leaf_file);
 // Whether they are whole numbers too.
 bool all_counts(const LeafFile& leaf_file);
 

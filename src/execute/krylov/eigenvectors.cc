@@ -68,7 +68,8 @@ Matrix last_orthonormal_column(Matrix columns) {
 }  // namespace
 
 std::vector<Eigenvector> eigenvectors_of(const Search& search, const Goal& goal,
-                                         const Matrix& guides) {
+                                         const Matrix& guides,
+                                         const std::function<bool()>& is_positive) {
   std::vector<Eigenvector> vectors(search.values.size());
   if (search.settled == 0) return vectors;
   const auto form_of = [&](std::uint32_t size) {
@@ -88,6 +89,7 @@ std::vector<Eigenvector> eigenvectors_of(const Search& search, const Goal& goal,
     Schur form = converged;
     const std::uint32_t count = form.bring_forward(copies);
     if (unevenness_of(form, count) > std::min(tie, kRadiiOfCopies * radii[i])) continue;
+    if (count > 1 && std::abs(value - search.values[0]) <= tie && is_positive()) continue;
     const Matrix space = form.vectors.part(0, 0, known, count);
     Matrix own =
         space * last_orthonormal_column(adjoint(space) * guides.part(0, 0, known, rank + 1));

@@ -5,6 +5,7 @@
 // The guides are random vectors that every run draws alike. That fixes the phase too.
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "execute/krylov/search.h"
@@ -18,8 +19,10 @@ struct Eigenvector {
 };
 
 // One for each of the search's `values`. Column j of `guides` has guide j's overlaps with the
-// basis.
+// basis. A row whose entries are all positive has only one copy of its largest eigenvalue (Perron),
+// however close the next is.
 std::vector<Eigenvector> eigenvectors_of(const Search& search, const Goal& goal,
-                                         const Matrix& guides);
+                                         const Matrix& guides,
+                                         const std::function<bool()>& is_positive);
 
 }  // namespace harrow::krylov

@@ -35,6 +35,21 @@ Logarithms on_arc(std::span<const Complex> roots, double radius, Arc arc) {
   return {scale + at_middle, scale + std::max(least, at_middle - fall)};
 }
 
+// The norm of y, if (z - H) y is the unit vector `axis`.
+double norm_of_solution(const Schur& form, std::uint32_t axis, Complex z) {
+  const std::uint32_t size = form.triangle.rows;
+  std::vector<Complex> solution(size);
+  double squares = 0;
+  for (std::uint32_t row = size; row-- > 0;) {
+    Complex sum = std::conj(form.vectors(axis, row));
+    for (std::uint32_t column = row + 1; column < size; ++column)
+      sum += form.triangle(row, column) * solution[column];
+    solution[row] = sum / (z - form.values[row]);
+    squares += std::norm(solution[row]);
+  }
+  return std::sqrt(squares);
+}
+
 }  // namespace
 
 // With all roots inside, the least value is on the circle. Arcs are halved until each has a bound.
@@ -53,6 +68,25 @@ bool is_large_outside(std::span<const Complex> roots, double radius, double leve
     for (const double side : {-0.5, 0.5}) arcs.push({arc.middle + side * arc.reach, arc.reach / 2});
   }
   return true;
+}
+
+// At the restart, the residual of x was the next vector over p(z).
+double log_gain_of_roundings(const Matrix& active, std::span<const Complex> discarded,
+                             const Restart& restart, double radius, double reach) {
+  const Schur form(active, /*is_real=*/false);
+  std::vector<Complex> roots =
+      Schur(active.part(0, 0, restart.kept, restart.kept), /*is_real=*/false).values;
+  roots.insert(roots.end(), discarded.begin(), discarded.end());
+  double most = -INFINITY;
+  for (const Complex value : form.values) {
+    const Complex point = std::polar(radius, std::arg(value));
+    const auto is_near = [&](Complex root) { return std::norm(point - root) <= reach * reach; };
+    if (std::ranges::any_of(form.values, is_near) || std::ranges::any_of(roots, is_near)) continue;
+    double gain = restart.level + std::log(norm_of_solution(form, restart.kept, point));
+    for (const Complex root : roots) gain -= std::log(std::norm(point - root)) / 2;
+    most = std::max(most, gain);
+  }
+  return most;
 }
 
 }  // namespace harrow::krylov

@@ -25,6 +25,9 @@ constexpr double kLeastResidual = 0x1p-50, kLeastTie = 0x1p-48;
 // A share of the modulus. No tolerance asks for a narrower tie.
 constexpr double kNarrowestTie = 0x1p-46;
 
+// A Ritz value within so many ties of the circle has tied with a wanted one: see places.h.
+constexpr double kTiesOfOwnRoot = 16;
+
 // A look at the exclusion takes longer with each root, and so is taken less often.
 constexpr std::size_t kRootsPerPause = 64;
 
@@ -36,11 +39,10 @@ Matrix whole_projection(const Search& search) {
   return search.projection.part(0, 0, search.size, search.size);
 }
 
-std::vector<Complex> shaken_values(const Search& search, const Dither& dither) {
-  Matrix shaken = whole_projection(search);
+std::vector<Complex> shaken_values(Matrix shaken, double scale, const Dither& dither) {
   for (std::uint64_t place = 0; Complex & entry : shaken.entries) {
     const double angle = static_cast<double>(dither.at(place++).seed) * 0x1p-54;
-    entry += std::polar(kPlacesOfShake * 0x1p-53 * search.scale, angle);
+    entry += std::polar(kPlacesOfShake * 0x1p-53 * scale, angle);
   }
   return Schur(std::move(shaken), /*is_real=*/false).values;
 }
@@ -75,7 +77,8 @@ std::vector<double> rises(const Search& search, const Schur& form, const Dither&
   const std::vector<double> before = falling_moduli(form.values);
   const double places_of_column = kPlacesOfShake * std::sqrt(search.size);
   for (std::uint64_t shake = 0; shake < kShakes; ++shake) {
-    const std::vector<double> after = falling_moduli(shaken_values(search, dither.at(shake)));
+    const std::vector<double> after =
+        falling_moduli(shaken_values(whole_projection(search), search.scale, dither.at(shake)));
     for (std::uint32_t i = 0; i < search.settled; ++i)
       most[i] = std::max(most[i], (after.at(i) - before.at(i)) / places_of_column);
   }
@@ -140,7 +143,8 @@ class Step {
     } else if (Schur front = active_; const std::uint32_t count = converged(front, entering)) {
       return lock(front, count);
     }
-    return search_.size == goal_.vectors ? shrink(entering.size()) : Rotation{search_.size};
+    if (search_.size < goal_.vectors) return {search_.size};
+    return entering.empty() && may_have_lost(wanted()) ? lock(active_, 0) : shrink(entering.size());
   }
 
  private:
@@ -183,7 +187,17 @@ class Step {
     if (!entering_among(count).empty()) return false;
     std::vector<Complex> roots = search_.discarded;
     roots.insert(roots.end(), active_.values.begin(), active_.values.end());
-    return is_large_outside(roots, radius(count), search_.level);
+    return is_large_outside(roots, radius(count), search_.level) && !may_have_lost(count);
+  }
+
+  // Whether roundings may have taken from the start an eigenvalue that would displace one of the
+  // first `count`.
+  bool may_have_lost(std::uint32_t count) const {
+    const double circle = radius(count);
+    return log_gain_of_roundings(search_.projection.part(locked_, locked_, size_, size_),
+                                 search_.discarded, search_.restart, circle,
+                                 kTiesOfOwnRoot * tie(circle)) >
+           -std::log(kPlacesOfShake * 0x1p-53 * search_.scale);
   }
 
   // A root beyond the radius may have wiped out the very eigenvalue that is to be excluded.
@@ -243,6 +257,8 @@ class Step {
     }
     const std::uint32_t count = active_.bring_forward(best);
     if (count == size_) return lock(active_, 0);  // A swap has failed.
+    const double start_norm = std::sqrt(static_cast<double>(goal_.dimension) / 3);  // About.
+    search_.restart = {count, search_.level - std::log(start_norm / kLeastOverlap)};
     search_.projection = projection_on(active_, count);
     search_.size = locked_ + count;
     for (std::uint32_t i = 0; i < count; ++i)
@@ -277,6 +293,7 @@ void Search::start(double norm) {
   HARROW_CHECK(needs_start && size == locked);
   needs_start = false;
   discarded.clear();
+  restart = {};
   // A start that has vanished shows nothing.
   level = norm > 0 ? std::log(norm / kLeastOverlap) : INFINITY;
 }
@@ -285,7 +302,7 @@ std::vector<double> Search::radii(std::span<const Complex> ritz_values,
                                   const Dither& dither) const {
   std::vector<double> most(ritz_values.size(), 0x1p-53 * scale);
   for (std::uint64_t shake = 0; shake < kShakes; ++shake) {
-    std::vector<Complex> shaken = shaken_values(*this, dither.at(shake));
+    std::vector<Complex> shaken = shaken_values(whole_projection(*this), scale, dither.at(shake));
     for (std::size_t i = 0; const Complex value : ritz_values) {
       most[i] = std::max(most[i], std::abs(*nearest_to(value, shaken) - value) / kPlacesOfShake);
       ++i;

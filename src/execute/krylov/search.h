@@ -17,6 +17,7 @@
 
 #include <span>
 
+#include "execute/krylov/exclusion.h"
 #include "execute/krylov/schur.h"
 #include "tensor/dither.h"
 
@@ -70,6 +71,10 @@ struct Search {
   bool is_finished = false;
   std::vector<Complex> values;  // The best so far, in order.
   std::uint32_t settled = 0;    // Once it is finished: how many of the first can be trusted.
+
+  Restart restart;  // The last since the last start.
+
+  static constexpr std::size_t kFirstFields = 12;
 };
 
 }  // namespace harrow::krylov

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "execute/accuracy/bound.h"
 #include "execute/accuracy/verdict.h"
 #include "execute/environments.h"
 #include "execute/krylov/basis.h"
@@ -181,7 +182,7 @@ void add_output(const SumLayout& layout, RangeSum& sum, std::size_t output, cons
 
 // The next vector is no longer needed, and so holds each guide in turn.
 std::vector<Eigenvector> find_vectors(Context& context, const KrylovStep& step, const State& state,
-                                      std::uint32_t spare) {
+                                      const LeafFile& leaf_file, std::uint32_t spare) {
   const Goal goal = goal_of(context, step);
   Basis basis(context, step);
   Matrix guides{spare, goal.eigenvalues};
@@ -189,16 +190,18 @@ std::vector<Eigenvector> find_vectors(Context& context, const KrylovStep& step, 
     basis.draw(spare, Dither().at(j).seed);
     guides.put(0, j, {spare, 1, basis.overlaps(spare)});
   }
-  return of_rank_0(context, context.rank == 0 ? eigenvectors_of(state.search, goal, guides)
-                                              : std::vector<Eigenvector>());
+  const auto is_positive = [&] { return all_positive(leaf_file); };
+  return of_rank_0(context, context.rank == 0
+                                ? eigenvectors_of(state.search, goal, guides, is_positive)
+                                : std::vector<Eigenvector>());
 }
 
 // A check moves each by its doubt. One that was not found is random, and so confirms nothing. A
 // real basis gives the real part and then any imaginary part.
 void collect_vectors(Context& context, const KrylovStep& step, const State& state,
-                     const SumLayout& layout, RangeSum* sum) {
+                     const LeafFile& leaf_file, const SumLayout& layout, RangeSum* sum) {
   const std::uint32_t spare = of_rank_0(context, state.search.size);
-  std::vector<Eigenvector> vectors = find_vectors(context, step, state, spare);
+  std::vector<Eigenvector> vectors = find_vectors(context, step, state, leaf_file, spare);
   Basis basis(context, step);
   context.values.begin_operation(context.program.operations.size() - 1);  // It may have resumed.
   for (std::size_t output = 1 + vectors.size(); auto& [multiples, doubt] : vectors) {
@@ -244,12 +247,13 @@ void execute_step(Context& context, const KrylovStep& step) {
   take_underflow_flag();  // What vanishes beside a norm of 1 is far below its roundings.
 }
 
-bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* sum) {
+bool collect_if_finished(Context& context, const LeafFile& leaf_file, const SumLayout& layout,
+                         RangeSum* sum) {
   const auto& step = std::get<KrylovStep>(context.program.operations.back().action);
   if (*context.values.replicated(step.finished).data == std::byte()) return false;
   const State state = read_state(context, step);
   if (context.program.krylov.value().gives_vectors)
-    collect_vectors(context, step, state, layout, sum);
+    collect_vectors(context, step, state, leaf_file, layout, sum);
   if (!sum) return true;
   std::vector<Complex> all;
   double most_noise = 0;

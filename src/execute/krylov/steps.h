@@ -11,6 +11,7 @@ namespace harrow::krylov {
 void execute_step(Context& context, const KrylovStep& step);
 
 // After a slice. If the search has ended, adds its eigenvalues to the `sum` that rank 0 has.
-bool collect_if_finished(Context& context, const SumLayout& layout, RangeSum* sum);
+bool collect_if_finished(Context& context, const LeafFile& leaf_file, const SumLayout& layout,
+                         RangeSum* sum);
 
 }  // namespace harrow::krylov

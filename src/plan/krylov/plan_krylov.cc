@@ -17,6 +17,16 @@ constexpr std::uint32_t kSpareVectors = 6, kSpareSmallVectors = 24;
 constexpr double kSmallVectorElements = 1 << 14;
 constexpr double kMostHeld = 0x1p56;  // Elements, where memory sets no bound.
 constexpr std::uint32_t kProductsInAnyCase = 1000, kProductsPerEigenvalue = 250;
+// A stochastic row needs thousands, since its gap closes with its width. Up to this size so many
+// times more take only minutes.
+constexpr double kCheapVectorElements = 1 << 18, kMostPatience = 4;
+
+std::uint32_t default_products(std::uint32_t eigenvalues, double elements) {
+  const double least = kProductsInAnyCase + kProductsPerEigenvalue * eigenvalues;
+  const double most = std::min<double>(kMostPatience * least, kMostProducts);
+  return static_cast<std::uint32_t>(
+      elements <= kCheapVectorElements ? std::clamp(elements, least, most) : least);
+}
 
 // The vector takes the row's tensors one by one.
 SsaPath as_listed(const Network& product) {
@@ -68,7 +78,7 @@ Plan plan_krylov(const Network& row, const ClusterProfile& profile, PlanOptions 
   if (krylov.vectors == 0) bases = {least + spare, least + kSpareVectors / 2, least};
   krylov.vectors = bases.front();
   if (krylov.most_products == 0)
-    krylov.most_products = kProductsInAnyCase + kProductsPerEigenvalue * krylov.eigenvalues;
+    krylov.most_products = default_products(krylov.eigenvalues, elements);
   check_row(row, krylov);
   // With the next vector and the product.
   const auto held = [&](std::uint32_t vectors) { return (vectors + 2) * elements; };
