@@ -20,13 +20,15 @@ Ids give the order only of jobs with one `origin`, and a restore into a cluster 
 
 1. The record is compared too.
 2. An item that is kept takes the origin that the job has in the cluster.
-3. A job is created only if the ids have not leapt since it took its own. Otherwise its submission gets 503, and the client sends it again. A restore makes the ids leap before it looks whether the cluster is empty. So each job is either seen by the restore, or has a later id than all restored ones.
+3. A job is created only if the ids have not leapt since it took its own. Otherwise its submission gets 503, and the client sends it again. A restore into an empty cluster withdraws the ids that have been taken, and then looks again whether it is empty. So each job is either seen by the restore, or has a later id than all restored ones.
+
+At first the restore relied on its leap over the backup's ids. An independent test of the fix showed that there is none if the ids have passed the backup's while the job was planned.
 
 For the third, counting the submissions that are being planned was rejected: the ledger has no mark for those, nor for instant jobs. Always giving an origin would let clocks decide the order after every Slurm requeue.
 
 ## Tests
 
-`Backups.ARepeatedOneHasTheOriginsOfItsOwnCluster`, `Backups.AJobThatWasPlannedDuringARestoreIsNotListedBeforeTheRestoredOnes`, and on real clusters `test_and_also_after_a_second_backup_to_the_same_folder`.
+`Backups.ARepeatedOneHasTheOriginsOfItsOwnCluster`, `Backups.AJobThatWasPlannedDuringARestoreIsNotListedBeforeTheRestoredOnes` and the test after it, and on real clusters `test_and_also_after_a_second_backup_to_the_same_folder`.
 
 ## Cost
 

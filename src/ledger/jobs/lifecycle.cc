@@ -126,6 +126,13 @@ void keep_new_ids_above(Ledger& ledger, const JobId& job) {
   raise_id_clock(ledger, prefix_of(job), kIdLeap);
 }
 
+// Whoever else writes the key meanwhile does the same.
+void withdraw_unused_ids(Ledger& ledger) {
+  const IdClock clock = read_id_clock(ledger);
+  ledger.commit_or_throw({.conditions = {modified_at(kIdOffsetKey, clock.set_at)},
+                          .puts = {{kIdOffsetKey, encode(clock.offset)}}});
+}
+
 void begin_ids_of_era(Ledger& ledger, std::uint32_t era) {
   raise_id_clock(ledger, kFirstIdPrefix + era * kIdsPerEra, 0);
 }

@@ -55,6 +55,8 @@ JobId new_job_id(Ledger& ledger);
 bool is_job_id(const JobId& job);
 // Keeps that so for a job from a ledger whose revisions had come further.
 void keep_new_ids_above(Ledger& ledger, const JobId& job);
+// No job is then created with an id that was taken before. Its submission is Unavailable.
+void withdraw_unused_ids(Ledger& ledger);
 // For a recovery: new jobs also come after those that it has missed, and that may yet be put back.
 void begin_ids_of_era(Ledger& ledger, std::uint32_t era);
 

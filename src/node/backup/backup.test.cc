@@ -169,6 +169,17 @@ TEST_F(Backups, AJobThatWasPlannedDuringARestoreIsNotListedBeforeTheRestoredOnes
   EXPECT_GT(second_.finish_job(), restored);
 }
 
+TEST_F(Backups, NorIfTheIdsHavePassedTheRestoredOnesMeanwhile) {
+  for (int i = 0; i < 20; ++i) first_.finish_job();
+  const JobId restored = first_.finish_job(), planned = new_job_id(second_.ledger);
+  first_.back_up(folder_);
+  while (new_job_id(second_.ledger) < restored) second_.ledger.commit({.puts = {{"other", ""}}});
+  second_.restore(folder_);
+  EXPECT_THROW(create_job(second_.ledger, {.record = {.id = planned, .owner = "ann"}}),
+               Unavailable);
+  EXPECT_GT(second_.finish_job(), restored);
+}
+
 TEST_F(Backups, OnlyTheLatestClaimReplacesTheHead) {
   const Claim earlier(folder_), later(folder_);
   EXPECT_THROW(earlier.commit(folder_.draft_head({})), Unavailable);

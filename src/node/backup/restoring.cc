@@ -100,8 +100,12 @@ class Restorer {
   // Ids tell the jobs' order, unless the cluster had jobs before the first try to add these.
   std::uint64_t choose_origin() const {
     const auto time = static_cast<std::uint64_t>(head_.begun_at / std::chrono::milliseconds(1));
-    if (ledger_.read_page({.prefix = job_keys::kRecords, .limit = 1}).total == 0) {
-      turn_.commit({.puts = {{kFirstKey, encode(time)}}});
+    const auto is_empty = [&] {
+      return ledger_.read_page({.prefix = job_keys::kRecords, .limit = 1}).total == 0;
+    };
+    if (is_empty()) {
+      withdraw_unused_ids(ledger_);  // A job that is being planned has no record yet.
+      if (is_empty()) turn_.commit({.puts = {{kFirstKey, encode(time)}}});
     }
     return decode_entry<std::uint64_t>(ledger_.get(kFirstKey)) == time ? 0 : time;
   }
