@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import quimb.tensor as qtn
 from qiskit import QuantumCircuit
 
 import harrow
@@ -57,3 +58,38 @@ def test_a_right_entry_far_below_the_largest_has_a_logarithm():
     small = 1e-20
     result = harrow.contract([np.diag([1, -small]), np.array([0.3, -0.7])], ["ab", "b"], "a")
     assert np.log(result)[1] == pytest.approx(np.log(0.7 * small))
+
+
+@known_issue(harrow.Inexact)
+def test_a_harmless_underflow_keeps_no_job_from_wide_arithmetic():
+    bond = np.full((3, 3), 1e-170)
+    bond[:2, :2] = np.exp(0.3 * np.array([[1, -1], [-1, 1]]))
+    for length in range(28, 34):
+        arrays = [np.array([1.0, 0, 0]), *[bond] * length, np.array([1.0, -1, 0])]
+        inputs = [(0,), *((k, k + 1) for k in range(length)), (length,)]
+        exact = (bond[0, 0] - bond[0, 1]) ** length
+        assert float(harrow.contract(arrays, inputs, ())) == pytest.approx(exact, rel=1e-10, abs=0)
+
+
+@pytest.mark.parametrize("label", ["i", pytest.param("wire 0", marks=known_issue(harrow.Inexact))])
+def test_nor_does_a_label(label):
+    arrays = [np.array([1.0, 2.0**-40, -1]), np.full(3, 0.3)]
+    value = float(harrow.contract(arrays, [[label], [label]], ()))
+    assert value == pytest.approx(0.3 * 2.0**-40, rel=1e-10, abs=0)
+
+
+@known_issue(harrow.Inexact)
+def test_results_with_more_digits_than_doubles_serve_as_tensors():
+    matrix = np.random.default_rng(0).random((3, 3))
+    square = harrow.contract([matrix, matrix], ["ij", "jk"], tolerance=1e-24)
+    trace = float(harrow.contract([square, square], ["ij", "ji"]))
+    assert trace == pytest.approx(np.trace(np.linalg.matrix_power(matrix, 4)), rel=1e-10)
+
+
+@known_issue(harrow.Inexact)
+def test_wide_arithmetic_gives_a_squared_distance_that_has_lost_18_digits():
+    state = qtn.MPS_rand_state(20, 4, seed=1)
+    other = state.multiply(-1, spread_over=1)
+    other[3].modify(data=other[3].data * (1 + 1e-9))
+    difference = state.add_MPS(other, compress=False)
+    assert float(harrow.contract(difference.H & difference)) == pytest.approx(1e-18, 1e-5, abs=0)
