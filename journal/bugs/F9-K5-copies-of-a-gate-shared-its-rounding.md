@@ -20,5 +20,5 @@ That echo now passes 19,996 readings, none beyond its estimate, and the worst is
 
 ## Cost
 
-Reading a circuit takes about 30 microseconds more for each gate, on top of 100. A gate that only quimb defines, or one that Harrow exponentiates on over four qubits, gets a doubt from about 64 copies on, which doubles its size.
+Reading a circuit takes 63 microseconds for each gate, where it took 46. A gate that only quimb defines, or one that Harrow exponentiates on over four qubits, gets a doubt from about 64 copies on, which doubles its size.
 Circuits of over 16 computed gates give other last bits than format 9 did.

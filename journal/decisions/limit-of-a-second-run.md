@@ -54,3 +54,19 @@ These were reasoned about:
 | Counting each column's cancellation, and not the growth | Other rows of the same column can hide it, and a qubit that returns to 0 would set it off. |
 
 One change was built. [Moving the weights of bonds](bond-weights.md) shows growth through diagonal matrices, which is how the first such network was made. A permutation of every second bond evades it.
+
+## One more attempt, in format 10
+
+**A loud run for every network of 1,000 tensors or more,** however large. `verify=True` does just that, so it was measured in that way, on one core:
+
+| | as now | with the loud run |
+|---|---|---|
+| the network of the expected failure: wrong with no alarm, of 6 seeds | 2 | 0 |
+| a sound norm of 7 × 280 sites | 2 runs, 23 GFlop, 0.46 s | 3 runs, 35 GFlop, 0.73 s |
+
+It was not adopted. Every deep job would take half as long again, and rounds that are tuned to the loud run would still pass. The new [gauge](a-gauge-for-every-kind.md) does not help: it changes the grid of the noise, and not its share of the sector.
+
+**For real checks without bias, the drift can be proved.** Let each round multiply the check's sector by an independent factor f of one distribution, with mean 1, that is not constant and not negative.
+The root is strictly concave, so q = E[√f] is below 1. After n rounds the product X has E[√X] = q^n, and by Markov's inequality X exceeds ε with a chance of at most q^n / √ε.
+For noise of s = 0.3, q is about 0.989, so after 1,000 rounds X exceeds 1e-6 at most about once in 60 times. No choice of the distribution avoids this, and any fixed number of such checks only needs more rounds.
+That leaves checks with a bias, with factors that change sign or have several components, and proofs. So it is no proof that no cure exists, and X5 stays open.
