@@ -23,6 +23,7 @@ The exclusion is exact for the row as the products' roundings have changed it. T
 
 If w is the left eigenvector for z, and x is the method's own solution of (z - A) x = r, then the roundings can change w r by a rounding times the norm of x. That norm follows from the small matrix and the discarded roots (`log_gain_of_roundings`).
 At each restart, and before the search ends, it is taken at the points of the circle beside each Ritz value. If 256 last places could have emptied the start, the search starts afresh. So such a row runs out of products, and raises.
+A start that ends before its first restart is left to the shakes. To test it too made the rows of the first Z11 take 4 s to raise, in place of 0.2 s.
 
 It is still no proof: it looks only at those points, and leaves a Ritz value within 16 ties of the circle to [the rule for places](../decisions/sure-places.md).
 

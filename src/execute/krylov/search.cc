@@ -187,7 +187,9 @@ class Step {
     if (!entering_among(count).empty()) return false;
     std::vector<Complex> roots = search_.discarded;
     roots.insert(roots.end(), active_.values.begin(), active_.values.end());
-    return is_large_outside(roots, radius(count), search_.level) && !may_have_lost(count);
+    if (!is_large_outside(roots, radius(count), search_.level)) return false;
+    // Until a restart, the shakes at the search's end see all that roundings may have done.
+    return search_.discarded.empty() || !may_have_lost(count);
   }
 
   // Whether roundings may have taken from the start an eigenvalue that would displace one of the
