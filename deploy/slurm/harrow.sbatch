@@ -314,11 +314,23 @@ take_over() {
     timeout -s KILL 60 scancel "$job"
 }
 
-# A host that shuts down sends SIGTERM too. Slurm's reaches every host that has not failed.
+# A host that shuts down sends SIGTERM too. Slurm's reaches every host that has not failed: half of
+# all, or else so many that for some seconds no other task says that it was spared.
 note_sigterm() {
   grep -qxF "$task" "$notes/terminated" || echo "$task" >> "$notes/terminated"
-  (( 2 * $(count_hosts < "$notes/terminated") < $(count_hosts < "$folder/tasks") )) ||
+  (( ++since_sigterm != 2 )) || spared=$(< "$notes/spared")
+  if (( 2 * $(count_hosts < "$notes/terminated") >= $(count_hosts < "$folder/tasks") )) ||
+    [[ $since_sigterm == 6 && $(< "$notes/spared") == "$spared" ]]; then
     declare_that signalled
+  fi
+}
+
+note_being_spared() {
+  local others
+  mapfile others < "$notes/terminated"
+  (( ${#others[@]} == others_terminated )) || answer_until=$((SECONDS + 15))
+  others_terminated=${#others[@]}
+  (( SECONDS >= answer_until )) || echo "$id $SECONDS" > "$notes/spared"
 }
 
 # An empty node that only votes, on the port after those of its host's tasks.
@@ -337,6 +349,7 @@ stop_node() {
 run_node() {
   local id=$SLURMD_NODENAME-$SLURM_LOCALID place address data node pulse heard silence=0
   local task stopped terminated restarted fourth fourth_data
+  local spared since_sigterm=0 others_terminated=0 answer_until=0
   trap 'terminated=1' TERM
   trap 'stopped=1' INT
   read -r place _ address data < <(grep -n "^$SLURM_LOCALID $SLURMD_NODENAME " "$folder/tasks")
@@ -352,7 +365,7 @@ run_node() {
       sleep 0.2  # Slurm signals one process after another.
       [[ $terminated ]] || is signalled || echo "$id" >> "$notes/died"
     fi
-    [[ -z $terminated ]] || is signalled || note_sigterm
+    is signalled || if [[ $terminated ]]; then note_sigterm; else note_being_spared; fi
     if [[ -z $node ]] && is signalled && ! is over; then  # The backup needs it.
       start_node --rejoin &
       node=$!
@@ -613,7 +626,7 @@ step= command_pid= served= closing= cancelled= goes_on= exit_code=
 start_alarm
 mkdir -p "$folder/logs" && notes=$(mktemp -d "$folder/notes.XXXXXX") || exit
 touch "$notes"/{signalled,short,disposable,over,answered,deserted,pulse} \
-  "$notes"/{terminated,died,restarted,finished} || exit
+  "$notes"/{terminated,spared,died,restarted,finished} || exit
 export notes
 trap at_exit EXIT
 trap 'exit 143' TERM

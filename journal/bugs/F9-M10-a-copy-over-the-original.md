@@ -1,6 +1,6 @@
 # M10. A recent copy that was put back over a voter's folder went unnoticed
 
-Fixed, but for `rsync --inplace`. Found by an independent test of copied folders at `37f04efe`.
+Fixed, but for two uses of `rsync`. Found by an independent test of copied folders at `37f04efe`.
 
 ## How it showed
 
@@ -23,13 +23,13 @@ By reading, any error while the mark was read counted as "no mark". The mark was
 
 ## Fix
 
-- The mark holds 32 KiB of the disk beyond its end. Whatever writes over a file truncates it first, which frees that room. `chown`, `chmod` and `mv` do not. The mark says whether its file system gave the room.
+- The mark holds 32 KiB of the disk beyond its end. Whatever writes over a file truncates it first, which frees that room. `chown`, `chmod` and `mv` do not. A second file says whether the file system gave the room. At first the mark itself did, and an independent test of the fix showed that format 9 then took it for damaged, and missed a copy after an upgrade had been taken back.
 - `rsync` skips the unchanged mark, and replaces the log's files with ones that have their old times. A file that was last written before it was born can only come from such a tool. It counts if it was born after the mark, so an adopted copy does not show again.
 - A mark that cannot be read counts as a copy's for this start, and is left as it is.
 
 ## What is left
 
-`rsync --inplace` leaves neither trace. It is noticed only if the copy is older than the last renewal. So is any overwriting on a file system that reserves no room, such as ZFS.
+`rsync --inplace` leaves neither trace, and nor does `rsync -rc`, as that test showed: both skip the unchanged mark, and give the log's files nothing that etcd's own writes would not. Such a copy is noticed only if it is older than the last renewal. So is any overwriting on a file system that reserves no room, such as ZFS.
 
 ## Tests
 

@@ -4,6 +4,7 @@ import contextlib
 import shlex
 import shutil
 import signal
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -168,11 +169,21 @@ def test_a_host_that_shuts_down_does_not_end_the_allocation(batch):
     eventually(lambda: "h6" in (notes / "terminated").read_text())
     eventually(lambda: sum(node.alive for node in client.nodes()) == 5)
     job = submit_one(client)
+    eventually(lambda: " " in (notes / "spared").read_text())
+    time.sleep(8)  # The task decides within six of its seconds.
     assert not (notes / "signalled").read_text() and batch.script.poll() is None
     signal_groups(batch.tasks()[-1:], signal.SIGKILL)
     batch.warn()
     assert batch.exit_code() == 75
     assert ids_of_jobs(batch.serve(hosts=range(11, 16))) == {job}
+
+
+def test_a_notice_is_seen_though_most_hosts_have_failed(batch):
+    batch.serve("sleep", "1000", hosts=range(1, 12))
+    signal_groups(batch.tasks()[5:], signal.SIGKILL)
+    signal_groups(batch.tasks(), signal.SIGTERM)
+    [notes] = batch.folder.glob("notes.*")
+    eventually((notes / "signalled").read_text)
 
 
 def test_a_task_that_takes_over_needs_none_of_the_first_five_hosts(batch):

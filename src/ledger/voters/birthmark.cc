@@ -18,12 +18,11 @@ constexpr BirthTime kUnknown = 0;
 // Room on the disk beyond the file's end. Writing over the file frees it, and `chown` does not.
 constexpr Bytes kReserve = 32 * KiB;
 
-struct Mark {
-  static constexpr std::size_t kFirstFields = 1;
-
-  BirthTime birth = kUnknown;
-  bool has_reserve = false;  // Not every file system can keep one.
-};
+// Not every file system can keep a reserve, so this file has the birth time of a mark that has one.
+// The mark itself cannot say so, since format 9 must read it if an upgrade is taken back.
+Path note_of_reserve(const Path& mark) {
+  return mark.string() + ".reserve";
+}
 
 struct Status {
   BirthTime birth = kUnknown;
@@ -49,9 +48,11 @@ std::optional<Status> status_of(const Path& file) {
 }
 
 bool is_not_as_written(const Path& file, const Status& actual) try {
-  const auto mark = decode<Mark>(read_file(file));
-  return (mark.birth != kUnknown && actual.birth != kUnknown && mark.birth != actual.birth) ||
-         (mark.has_reserve && !actual.has_reserve);
+  const auto recorded = decode<BirthTime>(read_file(file));
+  if (recorded == kUnknown || actual.birth == kUnknown) return false;
+  const Path note = note_of_reserve(file);
+  return recorded != actual.birth ||
+         (!actual.has_reserve && status_of(note) && read_file(note) == encode(recorded));
 } catch (const Corrupt& error) {
   spdlog::debug("this folder's birthmark is damaged: {}", error.what());
   return false;
@@ -107,12 +108,13 @@ void Birthmark::write() try {
   remove_if_possible(draft);
   File file = File::create(draft);
   ::fallocate(file.descriptor(), FALLOC_FL_KEEP_SIZE, 0, kReserve);
-  const Status status = status_of(draft).value_or(Status{});
-  const std::string content = encode(Mark{status.birth, status.has_reserve});
+  const std::string content = encode(status_of(draft).value_or(Status{}).birth);
   file.write(0, bytes_of(content));
   publish(file, file_);
   // Its file system may not keep either through a write or a renaming.
-  if (is_not_as_written(file_, status_of(file_).value_or(Status{}))) remove_if_possible(file_);
+  const Status kept = status_of(file_).value_or(Status{});
+  if (is_not_as_written(file_, kept)) return remove_if_possible(file_);
+  if (kept.has_reserve) write_file_durably(note_of_reserve(file_), content);
 } catch (const Error& error) {
   spdlog::debug("the folder's birthmark is not renewed: {}", error.what());
 }

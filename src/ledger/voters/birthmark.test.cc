@@ -36,7 +36,8 @@ class BirthmarkTest : public testing::Test {
     fs::create_directories(original_ / "log");
     write_file_durably(original_ / "log" / "entries", "old");
     ASSERT_FALSE(mark_of(original_).is_copy());
-    if (read_file(original_ / kBirthmarkFile).front() == 0) {
+    // As format 9 reads it.
+    if (decode<std::uint64_t>(read_file(original_ / kBirthmarkFile)) == 0) {
       GTEST_SKIP() << "this file system has no birth times";
     }
     let_a_tick_pass();
