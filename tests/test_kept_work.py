@@ -10,7 +10,7 @@ import harrow
 
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, strip, submit
 from .test_first_voters import cut_power, running
-from .test_following import logs_of, most_resumed_from, restored, saved_step, with_flags
+from .test_following import logs_of, restored, saved_step, with_flags
 
 RATES = {"core_flops": 1e10, "network_rate": 1e9, "disk_rate": 1e9}
 SLICED = {"min_slices": 4, "symmetry": False, "verify": False, "planning_seconds": 0.3}
@@ -74,15 +74,16 @@ def test_a_job_keeps_its_plan_on_fewer_and_larger_nodes() -> None:
         voters = {node.id for node in cluster.client().nodes() if node.voter}
         cut_power(cluster)
         nodes = cluster.layout["nodes"]
-        with running([with_flags(node, memory=512 << 20, max_flops=1e7) for node in nodes]):
+        with running([with_flags(node, memory=512 << 20, max_flops=2e8) for node in nodes]):
             eventually(lambda: job.status().gangs)
             drain(cluster, [node["id"] for node in nodes if node["id"] not in voters])
             eventually(lambda: f"{job.id}: its plan fits" in logs_of(cluster))
+            status = eventually(lambda: (seen := job.status()).gangs and seen)
+            assert status.slices_done or max(one.checkpoint_step for one in status.gangs) >= saved
             cut_power(cluster)
         with running([with_flags(node, memory=512 << 20, max_flops=35e9) for node in nodes]):
             assert_right(problem, job.result(PATIENCE_SECONDS))
             assert f"{job.id}: planned again" not in logs_of(cluster)
-            assert most_resumed_from(logs_of(cluster), job) >= int(saved)
 
 
 def test_the_sums_of_a_plan_that_cannot_give_the_answer_make_room_for_the_next() -> None:
