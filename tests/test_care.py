@@ -146,7 +146,7 @@ def test_a_job_for_absent_nodes_waits_and_too_few_nodes_refuse(cluster, client):
     problem = strip(11, 12)  # Unsliced, it needs the memory of seven nodes.
     job = submit(client, problem, gang_size=7)
     eventually(lambda: job.status().state == "paused" and "7" in job.status().reason)
-    assert "submit it anew" in job.status().reason
+    assert "look for a plan for these" in job.status().reason
 
     for node in absent[:-1]:
         kill(node)

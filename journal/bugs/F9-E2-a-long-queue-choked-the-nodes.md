@@ -17,6 +17,9 @@ A job that has not begun has a coordinator only during a *turn* (`allocator/coor
 - There is one turn for each node, at least 4 and at most 64. No owner has over half of them.
 - A job gets one only when fewer than that many jobs are ready to start before it. So most of a long queue is not planned again at all if the nodes return.
 - A turn ends when the job has its plan, or has been refused one. It then gets another when the cluster changes, or after five minutes and then ever more rarely.
+- The 20 s for which a job waits for its nodes run from the allocator's first offer, and not from the start of its turn.
+
+Jobs that have begun are not limited in this way. So a node also holds at most 32 requests for plans open, and they cannot take the room of reports, shards and repair.
 
 | option | verdict |
 |---|---|

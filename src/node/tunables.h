@@ -230,5 +230,7 @@ inline constexpr Seconds kSurplusCopyAge{600};
 // their pooled memory. Each takes the first program that fits once this time has passed.
 inline constexpr Seconds kTimeToLayOutAgain{20};
 inline constexpr int kMostLayoutsToFollow = 3;
+// A node holds so many jobs' requests for plans open. With TLS they take a quarter of kCallsBudget.
+inline constexpr long kMostRequestsForPlans = 32;
 
 }  // namespace harrow

@@ -32,8 +32,10 @@ struct FormerCluster {
 struct Following {
   static constexpr std::size_t kFirstFields = 2;
 
-  Rank planned_for = 0;     // So many nodes lived.
-  bool keeps_work = false;  // Another layout of it can take over its checkpoints and sums.
+  Rank planned_for = 0;  // So many nodes lived.
+  // Another layout of it can take over its checkpoints and sums, and it has no `gang_size`. So it
+  // keeps narrow checkpoints for that, and takes new nodes.
+  bool keeps_work = false;
   // The ledger adds it to the numbers of its tasks and checkpoints, so that they lie beside those
   // of the job's other plans.
   std::uint64_t key_offset = 0;

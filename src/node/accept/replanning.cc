@@ -98,6 +98,7 @@ PlannedJob Acceptance::plan_submission(const PlanWanted& wanted, const Upload& r
     };
     if (!wanted.need().follows_cluster())
       return prepare_for_any_cluster(prepare, stored.accepted_by);
+    submission.plan.gang_size.reset();  // It was chosen for nodes that are gone.
     prepare([&](ClusterCensus& census) {
       keep_to_live_nodes(census, wanted.need());
       leave_room_for_kept_sums(census, wanted);

@@ -729,6 +729,28 @@ TEST_F(Allocate, AJobThatLacksNodesHalfwayKeepsNoRoomForSumsThatItHasNotMade) {
 
   add_nodes(2);
   wait(Seconds{1});
+  EXPECT_EQ(held("wide"), 6u);
+  wait(Seconds{600});
+  EXPECT_EQ(held("wide"), 6u);
+  EXPECT_THAT(loan("later").reason, HasSubstr("waiting for disk"));
+  queue_.erase(JobId{"wide"});
+  settle();
+  EXPECT_EQ(held("later"), 1u);
+}
+
+TEST_F(Allocate, AJobThatWasAwayWaitsForOneWhoseSumsHaveTakenItsRoomAlready) {
+  add_nodes(6);
+  submit("wide", "ann", 6, 6).shape.share_of_disks = 0.8;
+  wait(Seconds{1});
+  nodes_.erase(std::prev(nodes_.end()));
+  QueueEntry& later = submit("later", "bob", 1, 1);
+  later.shape.share_of_disks = 0.4;
+  wait(Seconds{600});
+  later.demand.remaining_work = later.shape.work / 10;
+
+  add_nodes(2);
+  wait(Seconds{1});
+  EXPECT_EQ(held("later"), 1u);
   EXPECT_THAT(loan("wide").reason, HasSubstr("waiting for disk"));
   queue_.erase(JobId{"later"});
   settle();

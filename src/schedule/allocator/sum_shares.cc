@@ -2,7 +2,9 @@
 
 #include <cmath>
 #include <numeric>
+#include <set>
 
+#include "schedule/sort_by_key.h"
 #include "schedule/tunables.h"
 #include "store/blob_store.h"
 #include "store/capture_store.h"
@@ -32,10 +34,17 @@ bool has_begun(const Applicant& job) {
 }
 
 // It may wait for good, so it keeps only the room of the sums that it has made. It gets the rest
-// back as a new job would. Whichever job was let in last can then always end.
+// back when it fits again: see give_room_back(). Whichever job was let in last can then always end.
 bool is_dormant(const Applicant& job) {
   return job.demand().started && !job.loan.running_since &&
-         job.now - job.loan.stopped_at > kFailureMemory;
+         (job.loan.yield == Yield::kForDisk || job.now - job.loan.stopped_at > kFailureMemory);
+}
+
+double share_of_sums_made(const Applicant& job) {
+  const JobShape& shape = job.entry->shape;
+  if (shape.work <= Seconds{}) return shape.share_of_disks;
+  const double left = std::min(1.0, job.demand().remaining_work / shape.work);
+  return shape.share_of_disks * (1 - kRemainingWorkStep * left);
 }
 
 // A job that has stored all its sums, and finds no node to add them up, may wait for good. It needs
@@ -44,9 +53,7 @@ double share_kept_by(const Applicant& job, double all_disks) {
   const JobShape& shape = job.entry->shape;
   const bool only_adding_is_left = job.demand().least_disk > shape.result_bytes;
   if (!job.stranded() || !only_adding_is_left || all_disks == 0) {
-    if (!is_dormant(job) || shape.work <= Seconds{}) return shape.share_of_disks;
-    const double left = std::min(1.0, job.demand().remaining_work / shape.work);
-    return shape.share_of_disks * (1 - kRemainingWorkStep * left);
+    return is_dormant(job) ? share_of_sums_made(job) : shape.share_of_disks;
   }
   const double stored = 1.0 * kBlobCopies * shape.tasks() * shape.sum_bytes;
   return std::min(shape.share_of_disks, stored / all_disks);
@@ -55,6 +62,54 @@ double share_kept_by(const Applicant& job, double all_disks) {
 // Every attempt to go on makes it run for a moment, which should not change others' reasons.
 bool is_held_up(const Applicant& job) {
   return job.loan.paused || job.demand().resting || job.recovering();
+}
+
+// Of the jobs that have begun, if those that are `awake` had all of theirs.
+SumShares shares_taken(const std::vector<Applicant>& jobs, const std::set<const Applicant*>& awake,
+                       const std::set<const Applicant*>& stopped, double all_disks) {
+  SumShares taken;
+  for (const Applicant& job : jobs) {
+    if (!has_begun(job)) continue;
+    taken = awake.contains(&job)
+                ? taken.with(job)
+                : taken.with(stopped.contains(&job) ? share_of_sums_made(job)
+                                                    : share_kept_by(job, all_disks));
+  }
+  return taken;
+}
+
+// Returns the dormant jobs that could run again and have their room back, the oldest first. As few
+// later jobs as need be save and stop for that, and are dormant in their turn. No sum is deleted.
+std::set<const Applicant*> give_room_back(std::vector<Applicant>& jobs, double all_disks,
+                                          const std::function<double()>& free) {
+  std::vector<Applicant*> by_age;
+  for (Applicant& job : jobs) {
+    if (job.demand().started && job.entry->shape.share_of_disks > 0) by_age.push_back(&job);
+  }
+  sort_by_key(by_age, std::less(), [](const Applicant* job) { return job->entry->accepted_at; });
+  std::set<const Applicant*> awake;
+  for (auto job = by_age.begin(); job != by_age.end(); ++job) {
+    if (!is_dormant(**job) || (*job)->loan.paused) continue;
+    awake.insert(*job);
+    std::set<const Applicant*> stopped;
+    const auto fits = [&] { return shares_taken(jobs, awake, stopped, all_disks).fit(free); };
+    for (auto later = by_age.end() - 1; later != job; --later) {
+      if (is_dormant(**later)) continue;
+      if (fits()) break;
+      stopped.insert(*later);
+    }
+    if (!fits()) {
+      awake.erase(*job);
+      continue;
+    }
+    for (Applicant* later : by_age) {
+      if (!stopped.contains(later)) continue;
+      later->recall_down_to(0);
+      later->note_stop();
+      later->loan.yield = Yield::kForDisk;
+    }
+  }
+  return awake;
 }
 
 // Disks fill evenly, so one or two large ones count for no more than the next.
@@ -80,20 +135,20 @@ void hold_back_for_disks(std::vector<Applicant>& jobs, const Nodes& nodes, const
     return 1 - (checkpoints + 1.0 * used() * nodes.size() * kBlobCopies / (kBlobCopies - 1)) /
                    all_disks;
   };
-  SumShares taken;
+  const std::set<const Applicant*> awake = give_room_back(jobs, all_disks, free);
+  SumShares taken = shares_taken(jobs, awake, {}, all_disks);
   bool some_held_up = false;
   for (Applicant& job : jobs) {
     job.lack_of_disk.clear();
     job.loan.behind_held_up_job = false;
     if (!has_begun(job)) continue;
-    taken = taken.with(share_kept_by(job, all_disks));
     some_held_up |= job.entry->shape.share_of_disks > 0 && is_held_up(job);
   }
   // The first job that must wait, with the later ones that have passed it. While those fit
   // together, it waits only for earlier jobs.
   std::optional<SumShares> reserved;
   for (Applicant& job : jobs) {
-    const bool has_its_room = has_begun(job) && !is_dormant(job);
+    const bool has_its_room = has_begun(job) && (!is_dormant(job) || awake.contains(&job));
     if (has_its_room || job.loan.paused || job.entry->shape.share_of_disks == 0) continue;
     SumShares with_it = taken.with(job);
     if (has_begun(job)) with_it.total -= share_kept_by(job, all_disks);

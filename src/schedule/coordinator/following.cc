@@ -45,15 +45,19 @@ void Coordinator::follow_cluster() {
 
 void Coordinator::follow_a_loss() {
   FollowingHistory& history = job_.progress.following;
-  const ClusterSize& offer = job_.loan.offer;
+  const Loan& loan = job_.loan;
+  const ClusterSize& offer = loan.offer;
   Seconds patience = kPatienceForLostNodes;
   if (history.refused_for == offer) {
-    patience = std::min(patience * std::exp2(2.0 * history.refusals), kLongestWaitAfterRefusal);
+    patience *= std::exp2(2.0 * history.refusals);
+    if (!loan.offered_at) patience = std::min(patience, kLongestWaitAfterRefusal);
   } else {
     history.outlook = fmt::format(
         "it keeps its work, and after a pause of {:.0f} s it will look for a plan for these",
         patience.count());
   }
+  // A queued job has done some of its waiting with no coordinator: see coordinator_places.h.
+  if (loan.offered_at) patience -= std::max<Seconds>(loan.turn_at - *loan.offered_at, {});
   if (!job_.gangs.empty() || job_.now < std::max(offer_.settled_at, offer_.since + patience))
     return;
   if (!go_back(Seconds::max())) need_plan({.cause = Cause::kShrunk, .cluster = offer});
