@@ -7,10 +7,12 @@ import signal
 from collections.abc import Iterator
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import harrow
 from bench.workloads.physical.night import physical_job
+from bench.workloads.problem import Scaled
 
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, strip, submit
 from .test_care import count_alive, kill, restart
@@ -121,22 +123,43 @@ def test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoi
             assert most_resumed_from(logs, sliced) > 0
 
 
+def lattices(*sizes: tuple[int, int]) -> tuple[list, list, list]:
+    """Their arrays and labels, with bonds of 4, and a path that takes them site by site."""
+    rng, arrays, inputs = np.random.default_rng(0), [], []
+    for number, (width, length) in enumerate(sizes):
+        for row, column in np.ndindex(length, width):
+            labels = [f"v{number}.{r}.{column}" for r in (row, row + 1) if 0 < r < length]
+            labels += [f"h{number}.{row}.{c}" for c in (column, column + 1) if 0 < c < width]
+            inputs.append(labels)
+            arrays.append((1 + 0.3j * rng.normal(size=[4] * len(labels))) / 16)
+    path = [(0, 1)] + [(len(arrays) + leaf - 2, leaf) for leaf in range(2, len(arrays))]
+    return arrays, inputs, path
+
+
 def test_a_dense_job_that_loses_nodes_goes_on_from_its_checkpoint_under_another_layout() -> None:
-    problem = strip(11, 12)
+    # Its checkpoints are small for a long time, and only its last rows need seven nodes.
+    arrays, inputs, path = lattices((8, 60), (11, 5))
+    expected = harrow.contract(arrays, inputs, [], optimize=path, threads=1, verify=False)
     rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 9}
-    with harrow.LocalCluster(9, "64MiB", checkpoint_seconds=1, max_flops=1e9, **rates) as cluster:
+    with harrow.LocalCluster(9, "64MiB", checkpoint_seconds=1, max_flops=3e7, **rates) as cluster:
         client = cluster.client()
-        job = submit(client, problem, symmetry=False, verify=False, planning_seconds=0.3)
+        job = client.submit(arrays, inputs, [], optimize=path, verify=False)
         first = job.status()
         assert first.plan.min_nodes == 7 and first.slices_total == 1
-        saved = eventually(lambda: saved_step(job))
+        eventually(lambda: saved_step(job) > 100)
         drained = [node.id for node in client.nodes() if not node.voter][:3]
         assert run_command("drain", "--dir", cluster.directory, *drained).returncode == 0
-        assert_right(problem, job.result(PATIENCE_SECONDS))
-        logs = logs_of(cluster)
-        assert logs.count(f"{job.id}: planned again") == 1 and "a fresh plan" not in logs
-        assert most_resumed_from(logs, job) > saved / 2
-        assert job.status().steps_total == first.steps_total
+        eventually(lambda: f"{job.id}: planned again" in logs_of(cluster))
+        assert "a fresh plan" not in logs_of(cluster)
+        assert eventually(lambda: job.status().gangs)[0].checkpoint_step > 90
+        cut_power(cluster)
+        with running([with_flags(node, max_flops=35e9) for node in cluster.layout["nodes"]]):
+            result = job.result(PATIENCE_SECONDS)
+            assert (
+                Scaled(expected.mantissa, expected.exp2).error_of(result.mantissa, result.exp2)
+                < 1e-10
+            )
+            assert job.status().steps_total == first.steps_total
 
 
 def test_a_job_waits_for_its_cluster_if_a_plan_for_what_is_left_is_ruinous() -> None:

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 import harrow
+from bench.workloads.problem import Problem
 
 from .support import PATIENCE_SECONDS, assert_right, eventually, request, run_command, strip, submit
 from .test_first_voters import cut_power, running
@@ -16,6 +17,17 @@ RATES = {"core_flops": 1e10, "network_rate": 1e9, "disk_rate": 1e9}
 SLICED = {"min_slices": 4, "symmetry": False, "verify": False, "planning_seconds": 0.3}
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*not the promised 60 s")
+
+
+def submit_for_over_five_nodes(client: harrow.Client, problem: Problem) -> harrow.Job:
+    """A search by the clock may find slices that fit fewer."""
+    for seed in range(20):
+        job = submit(client, problem, seed=seed, **SLICED)
+        status = job.status()
+        if status.plan.min_nodes > 5 and status.slices_total == 4:
+            return job
+        job.cancel()
+    raise AssertionError("no plan has four slices and needs over five nodes")
 
 
 def drain(cluster: harrow.LocalCluster, names: list[str], *flags: str) -> None:
@@ -29,9 +41,8 @@ def test_a_sliced_job_keeps_its_slices_through_a_drain_and_a_backup_and_goes_bac
     options = {"cores": 10, "checkpoint_seconds": 2, **RATES}
     with harrow.LocalCluster(10, "64MiB", max_flops=1e9, **options) as cluster:
         client = cluster.client()
-        job = submit(client, problem, **SLICED)
+        job = submit_for_over_five_nodes(client, problem)
         first = job.status()
-        assert first.plan.min_nodes > 5
         eventually(lambda: job.status().slices_done)
         drain(cluster, [node.id for node in client.nodes() if not node.voter])
         before = job.status()
@@ -68,8 +79,7 @@ def test_a_job_keeps_its_plan_on_fewer_and_larger_nodes() -> None:
     problem = strip(11, 12)
     options = {"cores": 10, "checkpoint_seconds": 1, "max_flops": 5e8, **RATES}
     with harrow.LocalCluster(10, "64MiB", **options) as cluster:
-        job = submit(cluster.client(), problem, **SLICED)
-        assert job.status().plan.min_nodes > 5
+        job = submit_for_over_five_nodes(cluster.client(), problem)
         saved = eventually(lambda: saved_step(job))
         voters = {node.id for node in cluster.client().nodes() if node.voter}
         cut_power(cluster)
