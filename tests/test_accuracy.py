@@ -177,7 +177,8 @@ def test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted(client, fiel
         assert_right(problem, copy)
     status = job.status()
     assert result.stats.runs > 2
-    assert status.steps_done == status.steps_total >= result.stats.runs * (len(problem.arrays) - 1)
+    steps = len(result) * (len(problem.arrays) - 1)
+    assert status.steps_done == status.steps_total >= result.stats.runs * steps
     assert (status.assurance, status.inexact) == ("measured", False)
 
 
