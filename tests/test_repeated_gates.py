@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import quimb.tensor as qtn
 from qiskit import QuantumCircuit
-from qiskit.circuit.library import PauliEvolutionGate, get_standard_gate_name_mapping
+from qiskit.circuit.library import PauliEvolutionGate, RVGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import Operator, SparsePauliOp
 
 import harrow
@@ -37,6 +37,7 @@ STEP_BY_FORM = {
     "a list of texts": lambda: ("0", [qasm(f"ry({ANGLE}) q[0];")] * STEPS),
     "qsim": lambda: ("0", f"1\n0 rxy 0 0.3 {ANGLE}"),
     "qiskit": lambda: ("0", in_qiskit(standard("r", ANGLE, 0.3))),
+    "qiskit's rv": lambda: ("0", in_qiskit(RVGate(ANGLE, 0, 0))),
     "a Hamiltonian": lambda: (
         "0",
         in_qiskit(PauliEvolutionGate(SparsePauliOp(["X", "Y"], [3, 4]), 1 / 8)),
@@ -70,6 +71,21 @@ def test_the_estimates_of_a_long_echo_cover_the_rounding_of_its_gate(form):
     half_angle = 5 / 8 if form == "a Hamiltonian" else ANGLE / 2
     exact = np.cos(np.arange(STEPS + 1, dtype=np.longdouble) * half_angle)
     assert share_beyond_estimates(harrow.echo(start, step, STEPS), exact) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_they_cover_the_rounding_that_quimb_has_made_too():
+    step = qtn.Circuit(1)
+    step.rx(ANGLE, 0)
+    exact = np.cos(np.arange(STEPS + 1, dtype=np.longdouble) * ANGLE / 2)
+    assert share_beyond_estimates(harrow.echo("0", step, STEPS), exact) < 0.05
+
+
+def test_a_repeated_fractional_power_raises_no_false_alarm():
+    step = in_qiskit(standard("swap").power(0.3, annotated=True), 2)
+    means = harrow.evolve("01", step, 3000, {0: "Z"}).value[:, 0]
+    half_turn = np.arccos(np.longdouble(-1))
+    assert abs(means - np.cos(np.arange(3001) * half_turn * 0.3)).max() < 1e-12
 
 
 def error_of_product(factors, exact):

@@ -18,7 +18,15 @@ That echo now passes 19,996 readings, none beyond its estimate, and the worst is
 
 `tests/test_repeated_gates.py`: OpenQASM, a list of steps, qsim, qiskit, a Hamiltonian, a gate that only quimb defines, a fractional power, a plain amplitude and a row's exponent. All nine failed before.
 
+## The fix's own bugs
+
+An independent test found that qiskit's `rv` was missed, since it is no "standard" gate. Every gate of qiskit's library now counts as computed, unless its numbers are the user's.
+
+It also found that 400 steps of a fractional power of SWAP raised at 353 of 401 times, though they were right to 2e-14. That gate's doubt was already 128 roundings, before the root of n. A power on up to four qubits is now corrected to long doubles, which makes its doubt 2,000 times smaller.
+
+A quimb circuit still has the fault, relative to the ideal gate. Its matrices are the user's numbers, on which certificates and wide arithmetic rely, and no result can be right both for them and for the ideal. A strict expected failure shows it.
+
 ## Cost
 
-Reading a circuit takes 63 microseconds for each gate, where it took 46. A gate that only quimb defines, or one that Harrow exponentiates on over four qubits, gets a doubt from about 64 copies on, which doubles its size.
+Reading a circuit takes 63 microseconds for each gate, where it took 46. A gate that only quimb defines, or an exponential or a power on over four qubits, gets a doubt from about 64 copies on, which doubles its size.
 Circuits of over 16 computed gates give other last bits than format 9 did.

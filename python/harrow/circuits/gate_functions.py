@@ -13,18 +13,23 @@ from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
+import scipy.linalg
 import scipy.sparse
 from scipy.sparse.csgraph import connected_components
 
 from .gates import DOUBT_OF_ROUNDING, LAST_BIT, ROUNDING, Gate
 
 _MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none, so their products are slow.
-_MOST_ROWS_IN_LONG_DOUBLES = 16  # Each copy of such a gate takes memory of its own.
+MOST_ROWS_IN_LONG_DOUBLES = 16  # Each copy of such a gate takes memory of its own.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
 _VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
 _LARGEST_NORM_OF_A_BINOMIAL = 1 / 8  # Its series then ends after about 20 terms.
 _ROUNDINGS_OF_A_SCHUR_FORM = 16
+_BRANCH_CUT = 1e-12 * math.pi  # qiskit turns it by so much, away from the eigenvalue -1.
+_MOST_OFF_DIAGONAL = 1e-13  # In the Schur form of a matrix that is unitary but for its rounding.
+_LEAST_DISTINCT_ANGLE = 1e-6
+LONG_ROUNDING = float(np.finfo(np.longdouble).eps) / 2
 SAFETY = 8  # In standard deviations.
 
 
@@ -44,7 +49,7 @@ class Computed:
 
     def as_gate(self, qubits: list[int]) -> Gate:
         """With no doubt about an entry that is right to its last bit."""
-        is_small = len(self.matrix) <= _MOST_ROWS_IN_LONG_DOUBLES
+        is_small = len(self.matrix) <= MOST_ROWS_IN_LONG_DOUBLES
         matrix = self.matrix if is_small else self.matrix.astype(complex)
         errors = SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
         sizes = _sizes(matrix)
@@ -113,15 +118,41 @@ def fractional_power(unitary: Computed, power: float) -> Computed:
 
     # An error anywhere may reach any entry, but for those between states that nothing connects.
     error = _ROUNDINGS_OF_A_SCHUR_FORM + math.sqrt(unitary.variance.sum(0).max())
-    error *= _condition_of_power(unitary.matrix, power)
-    _, groups = connected_components(unitary.variance + np.abs(unitary.matrix) > 0, directed=False)
+    doubles = unitary.matrix.astype(complex, copy=False)
+    error *= _condition_of_power(doubles, power)
+    _, groups = connected_components(unitary.variance + np.abs(doubles) > 0, directed=False)
     connected = groups[:, None] == groups
-    return Computed(Operator(unitary.matrix).power(power).data * connected, error**2 * connected)
+    found = _long_power(unitary.matrix, power) if unitary.matrix.dtype == np.clongdouble else None
+    if found is None:
+        found = Operator(doubles).power(power).data
+    return Computed(found * connected, error**2 * connected)
+
+
+def _long_power(unitary: np.ndarray, power: float) -> np.ndarray | None:
+    """Corrects a Schur form in doubles to first order. None unless the matrix is unitary."""
+    basis = scipy.linalg.schur(unitary.astype(complex), output="complex")[1].astype(np.clongdouble)
+    basis = basis @ (3 * np.eye(len(basis)) - basis.conj().T @ basis) / 2
+    form = basis.conj().T @ unitary @ basis
+    values = form.diagonal()
+    rest = form - np.diag(values)
+    if (
+        np.abs(rest).max() > _MOST_OFF_DIAGONAL
+        or np.abs(abs(values) - 1).max() > _MOST_OFF_DIAGONAL
+    ):
+        return None
+    turn = 1j * np.longdouble(_BRANCH_CUT)
+    logs = np.log(values * np.exp(-turn)) + turn
+    powers = np.exp(power * logs)
+    gaps = values[:, None] - values
+    are_apart = (np.abs(logs[:, None] - logs) > _LEAST_DISTINCT_ANGLE) & (gaps != 0)
+    quotients = (powers[:, None] - powers) / np.where(are_apart, gaps, 1)
+    slopes = np.where(are_apart, quotients, power * powers / values)
+    return np.asarray(basis @ (np.diag(powers) + rest * slopes) @ basis.conj().T)
 
 
 def _condition_of_power(unitary: np.ndarray, power: float) -> float:
     """It is large if two eigenvalues are close, with the branch cut between them."""
-    angles = np.angle(np.linalg.eigvals(unitary) * np.exp(-1e-12j * math.pi))
+    angles = np.angle(np.linalg.eigvals(unitary) * np.exp(-1j * _BRANCH_CUT))
     gap = 2 * math.pi - np.ptp(angles)
     return max(1, abs(power), math.pi / max(gap, ROUNDING))
 

@@ -22,7 +22,15 @@ from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from ..errors import Refused
 from . import gates
-from .gate_functions import SAFETY, Computed, evolution, fractional_power, squared
+from .gate_functions import (
+    LONG_ROUNDING,
+    MOST_ROWS_IN_LONG_DOUBLES,
+    SAFETY,
+    Computed,
+    evolution,
+    fractional_power,
+    squared,
+)
 from .gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
 from .qiskit_formulas import by_formula
 from .rounding import nearest
@@ -207,11 +215,10 @@ def _own_matrix(gate: Any, qubits: list[int]) -> list[Gate] | None:
         return None
     except TypeError:
         raise _Unbound(gate.name) from None
-    if _has_formula(gate) and (own := by_formula(gate, qubits)):
-        return own
-    if _has_formula(gate) or isinstance(gate, _EXACTLY_DEFINED):
-        return [gates.computed(matrix, qubits[::-1], has_angles=bool(gate.params))]
-    return [Gate(matrix, qubits[::-1])]
+    if not _is_from(gate, "qiskit.circuit.library") or isinstance(gate, _ROUGHLY_DEFINED):
+        return [Gate(matrix, qubits[::-1])]  # Its numbers are the user's.
+    has_angles = bool(gate.params)
+    return by_formula(gate, qubits) or [gates.computed(matrix, qubits[::-1], has_angles=has_angles)]
 
 
 def _is_reversed(gate: Any) -> bool:
@@ -366,6 +373,8 @@ def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
 
 def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Computed:
     _require_small_enough(gate, len(qubits))
+    if 2 ** len(qubits) <= MOST_ROWS_IN_LONG_DOUBLES:
+        return _long_product(parts, qubits)
     product = Operator(np.eye(2 ** len(qubits)))
     variance = 0 * product
     for part in parts:
@@ -377,6 +386,24 @@ def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Computed:
         )
         product = _applied(product, part, qubits)
     return Computed(product.data, variance.data.real)
+
+
+def _long_product(parts: list[Gate], qubits: list[int]) -> Computed:
+    identity = np.eye(2 ** len(qubits))
+
+    def on_all_qubits(part: Gate, matrix: np.ndarray) -> np.ndarray:
+        whole = _applied(Operator(identity), dataclasses.replace(part, matrix=matrix), qubits)
+        return np.asarray(whole.data, np.clongdouble)
+
+    product = Computed(identity.astype(np.clongdouble), 0 * identity)
+    for part in parts:
+        high = nearest(part.matrix)
+        idle = on_all_qubits(part, 0 * high)  # Where its controls are not set.
+        low = on_all_qubits(part, part.matrix - high) - idle
+        doubt = sum(one for one in (part.doubt, part.slight_doubt) if one is not None)
+        variance = on_all_qubits(part, squared(high) + (doubt / LONG_ROUNDING) ** 2).real
+        product = Computed(on_all_qubits(part, high) + low, variance.astype(float)) @ product
+    return product
 
 
 def _applied(before: Any, part: Gate, qubits: list[int]) -> Any:

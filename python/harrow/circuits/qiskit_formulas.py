@@ -10,11 +10,19 @@ from . import gates
 from .gates import Gate, X, Y, Z
 from .qasm_gates import STANDARD_GATES
 
+
+def _about_vector(*vector: float) -> np.ndarray:
+    x, y, z = parts = np.array(vector, np.longdouble)
+    angle = np.sqrt(parts @ parts)
+    return gates.rotation((x * X + y * Y + z * Z) / (angle or 1), angle)
+
+
 _FLIP_SECOND = np.kron(gates.IDENTITY, X)
 # Those that OpenQASM lacks. The first qubit is the most significant.
 _BEYOND_OPENQASM: dict[str, Callable[..., np.ndarray]] = {
     "globalphase": gates.global_phase,
     "r": gates.rotation_in_plane,
+    "rv": _about_vector,
     "ryy": functools.partial(gates.rotation, np.kron(Y, Y)),
     "rzx": functools.partial(gates.rotation, np.kron(Z, X)),
     "xxplusyy": lambda theta, beta: gates.exchange(theta, -beta),
@@ -23,7 +31,7 @@ _BEYOND_OPENQASM: dict[str, Callable[..., np.ndarray]] = {
 
 
 def by_formula(gate: Any, qubits: list[int]) -> list[Gate] | None:
-    """For a gate of qiskit's `standard_gates`. None if it has no angles, or an unknown type."""
+    """For a gate of qiskit's library. None if it has no angles, or an unknown type."""
     if not gate.params:
         return None
     name = gate.base_class.__name__.lower().removesuffix("gate")
