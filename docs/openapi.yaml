@@ -709,7 +709,7 @@ components:
         assurance: {enum: [bounded, certified, measured, unchecked], description: How the estimate was found (accuracy.md).}
         exact: {type: boolean, description: "Whether it is proved to have no error, as a count below 2^53 is. If this is missing, take it as false."}
         may_cancel: {type: boolean, description: "False if it is proved that no terms cancel. If this is missing, take it as true."}
-        may_underflow: {type: boolean, description: "False if nothing has underflowed. If this is missing, take it as true. If both are false, `error_estimate` also holds for each entry relative to itself."}
+        may_underflow: {type: boolean, description: "False if nothing has underflowed, or that is proved harmless to every entry. If this is missing, take it as true. If both are false, each entry is within the tolerance of itself."}
         precision: {enum: [double, wide], description: The arithmetic that gave the result (wide-arithmetic.md).}
         low_parts:
           type: [object, "null"]

@@ -1,16 +1,21 @@
 """The engine says whether a result is exact, and whether anything could cancel or underflow."""
 
+import contextlib
 import itertools
 import math
+import pickle
+from dataclasses import replace
 
 import numpy as np
 import pytest
 import quimb.tensor as qtn
 
 import harrow
+from bench.accuracy.plain_numpy import sweep_path
+from harrow.counts import Counting
 from harrow.problems import checked_result
 
-from .test_counts import FACTORS
+from .test_counts import COUNT, FACTORS
 
 SIDE = 8
 SITES = list(itertools.product(range(SIDE), repeat=2))
@@ -45,6 +50,7 @@ def test_a_proved_norm_of_whole_numbers_is_not_taken_for_exact(monkeypatch):
     assert harrow.plan(arrays, inputs, (), **options).form == "proved"
     norm = harrow.contract(arrays, inputs, (), **options)
     assert abs(float(norm) / count - 1) < norm.error_estimate
+    assert not norm._has_relative_errors
     assert (
         harrow.einsum(*itertools.chain(*zip(arrays, inputs, strict=True)), [], **options) == count
     )
@@ -129,11 +135,53 @@ def test_a_stored_result_says_what_is_proved_of_it(client, kind):
     assert (summary["exact"], summary["may_cancel"], summary["may_underflow"]) == claims
 
 
-def test_a_result_of_an_earlier_release_claims_nothing():
-    summary = {"shape": [2], "exp2": 0, "error_estimate": 1e-15, "log2_error": math.log2(1e-15)}
-    summary |= {"assurance": "bounded", "inexact": False, "stats": {}}
-    with pytest.raises(harrow.Inexact):
-        checked_result(summary, np.array([1, 1e-20]), None).log()
+def test_so_have_entries_that_an_underflow_did_not_touch():
+    """The first index has a value whose weight vanishes."""
+    arrays, inputs = chain(1e-20)
+    arrays, inputs = [*arrays, np.array([[1, 1e-40], [1, 1]])], [*inputs, (20, "open")]
+    sample = harrow.contract_many([np.ones((3, 2)), *arrays[1:]], inputs, optimize=sweep_path(22))[
+        1
+    ]
+    for result in harrow.contract(arrays, inputs, optimize=sweep_path(22)), sample:
+        assert result.stats.runs == 3 and result.log10() == pytest.approx([0, -40])
+
+
+def as_in_format_9(result):
+    """Its pickle there."""
+    old = result._with()
+    vars(old).pop("_has_relative_errors", None)
+    return pickle.loads(pickle.dumps(old))
+
+
+def test_a_pickle_of_format_9_keeps_its_logarithms_only_where_they_were_right():
+    assert as_in_format_9(harrow.contract(*chain(1e-5))).log10() == pytest.approx([0, -100])
+    for call in overlaps_of_a_basis, distant_correlations, underflowed_weights:
+        with pytest.raises(harrow.Inexact):
+            as_in_format_9(call()).log()
+
+
+def test_so_do_its_samples_and_their_counts():
+    arrays, inputs = chain(1e-5)
+    small = harrow.contract_many([np.ones((3, 2)), *arrays[1:]], inputs)
+    counts = harrow.contract_many([np.array([one, one]) for one in FACTORS], "iii", "")
+    records = [small._records.copy(), counts._records.copy()]
+    records[0]["claims"] = records[1]["claims"] = 0
+    records[1]["0"]["error_estimate"], records[1]["0"]["log2_error"] = 2.0**-50, 2
+    assert replace(small, _records=records[0])[1].log10() == pytest.approx([0, -100])
+    old = replace(counts, _records=records[1], _counting=Counting([]))
+    assert round(pickle.loads(pickle.dumps(old))[1]) == COUNT
+
+
+@pytest.mark.parametrize(
+    "estimate, runs, has_digits", [(12, 1, True), (12, 3, False), (12.3, 1, False)]
+)
+def test_and_what_its_nodes_give(estimate, runs, has_digits):
+    """A proved norm's bound is no whole number of roundings, and an underflow takes three runs."""
+    summary = {"shape": [2], "exp2": 0, "error_estimate": estimate * 2.0**-53, "log2_error": None}
+    summary |= {"assurance": "bounded", "inexact": False}
+    summary["stats"] = {"runs": runs, "planning_seconds": 0.1}
+    with contextlib.nullcontext() if has_digits else pytest.raises(harrow.Inexact):
+        assert checked_result(summary, np.array([1, 1e-20]), None).log10()[1] == pytest.approx(-20)
 
 
 def test_jax_gives_no_logarithm_of_a_value_that_has_passed_only_by_its_atol():

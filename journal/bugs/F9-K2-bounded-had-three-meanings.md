@@ -12,7 +12,7 @@ Found by independent tests of accuracy and of the clients.
 
 ## Fix
 
-The engine says it: `Accuracy` has `is_exact`, `may_cancel` and `may_underflow`, and so have the JSON and each sample's record. Their defaults claim nothing, which is how older results read. The client's proof and its guess are gone.
+The engine says it: `Accuracy` has `is_exact`, `may_cancel` and `may_underflow`, and so have the JSON and each sample's record. Their defaults claim nothing, which is how older results read. The client no longer concludes anything from that word alone.
 [The decision](../decisions/what-a-result-claims.md) has the options.
 
 A count is now exact also when it is picked up by its id, and as a reading of `powers`.
@@ -21,8 +21,14 @@ A count is now exact also when it is picked up by its id, and as a reading of `p
 
 `tests/test_claims.py` and `tests/test_counts.py`. The latter's case "halves in a split" tested the client's guess that a split might happen, in a network that is never split. A network that really is split has replaced it.
 
+## The fix's own bugs
+
+Independent tests found two false alarms.
+
+- **Results of format 9 lost `round` and `log()`,** in pickles and on a cluster that was not yet upgraded. Their figures do tell the right cases from the wrong (`earlier_claims.py`): only a network without signs has a bound that is a whole number of roundings, and an underflow takes three runs. So the client's proof of a count is back for such results alone, and now rests on that.
+- **`log()` raised after any underflow,** as for two corner spins of a cold Ising model. The two enclosing runs are now compared with each entry of the answer.
+
 ## Cost
 
 - The planner reads the leaves until it meets one that is not whole, which is usually the first.
-- A large count that format 9 has stored, or pickled as a sample, is no longer known to be exact. Nor is one that is accepted during an upgrade. `round` then raises.
-- `log()` of a tensor raises for an entry below the largest one's error if anything has underflowed, even harmlessly, or if an earlier release made the result.
+- After an underflow in a result of format 9, `log()` raises for an entry below the largest one's error, even if the underflow was harmless. So it does for an older lone product, or for observables.

@@ -1,4 +1,4 @@
-"""Recognises a count that doubles gave exactly, though its bound is above half a unit.
+"""Recognises an exact count in a job of format 9 or before, whose engine does not say so.
 
 If all terms are whole, none is negative, and their total is below 2^53, then every partial sum that
 reaches the total fits a double. So nothing was rounded, in whatever order they were added.
@@ -13,13 +13,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .earlier_claims import MOST_RUNS_WITHOUT_UNDERFLOW
 from .network import Network
 from .result import Result
 from .values.doubles import largest, shifted
 
 # The engine splits no other tensors: see src/network/split_tensors.cc.
 _LEAST_AXES_OF_A_HALF, _LARGEST_SPLIT_TENSOR = 2, 81
-_MOST_RUNS_WITHOUT_UNDERFLOW = 2  # Enclosing an underflow takes two more than the answer's.
 _ENTRIES_AT_ONCE = 2**13  # So a large tensor is not copied, and one with fractions is hardly read.
 
 
@@ -43,17 +43,16 @@ class Counting:
 
     def proved(self, result: Result) -> Result:
         """The network's result, with no error if it is sure to have none."""
-        if may_be_exact_count(result) and all(map(_splits_into_whole_terms, self.splittable)):
+        if _may_be_exact_count(result) and all(map(_splits_into_whole_terms, self.splittable)):
             return result._as_exact()
         return result
 
 
-def may_be_exact_count(result: Result) -> bool:
-    """Whether it is worth reading the network. For most results this takes no time."""
+def _may_be_exact_count(result: Result) -> bool:
     return bool(
-        result.assurance == "bounded"
+        result._has_relative_errors
         and -2 < result._log2_error < 53
-        and result.stats.runs <= _MOST_RUNS_WITHOUT_UNDERFLOW
+        and result.stats.runs <= MOST_RUNS_WITHOUT_UNDERFLOW
         and result._inexact() is None
         and result._shares_an_exponent
         and shifted(largest(result.mantissa), result.exp2) < 2**53

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .earlier_claims import job_has_relative_errors
 from .errors import Inexact
 from .network import Structure
 from .old_pickles import Stored
@@ -64,8 +65,8 @@ def checked_result(
     atol = with_own_axes(atol_of(summary), shared.own_axes or ())
     result = result._with(stats=Stats(summary["stats"]), _losses=losses, _atol=atol)
     result = result._with(precision=precision_of(summary), _low_parts=low_parts)
-    # An earlier release does not say.
-    if not (summary.get("may_cancel", True) or summary.get("may_underflow", True)):
+    is_claimed = not (summary.get("may_cancel", True) or summary.get("may_underflow", True))
+    if is_claimed or job_has_relative_errors(result.assurance, estimate, result.stats):
         result = result._with(_has_relative_errors=True)
     return result if found else unless_inexact(summary, result)
 

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .earlier_claims import job_has_relative_errors
 from .old_pickles import numbers_of
 from .values import arithmetic, plain_calls, rule
 from .values.entries import Entries, Mask, Selection
@@ -136,6 +137,11 @@ class Result(Numbers):
             assurance, labels = state.get("assurance", "unchecked"), state.get("labels")
             old = Result._of(shared, entries, entries is not None, assurance, labels)
             state = vars(old._with(stats=state["stats"], environments=state.get("environments")))
+        is_of_a_job = "_low_parts" in state or state.get("labels") is not None
+        if is_of_a_job and (form := state.get("_shared")) and not state.get("_own"):
+            stats = state["stats"]
+            if job_has_relative_errors(state["assurance"], form.error_estimate, stats):
+                state = state | {"_has_relative_errors": True}
         vars(self).update(state)
         if (wide := self._low_parts) and self._are_problems and isinstance(wide.log2_error, float):
             own = self._entries()  # Format 9 gave each problem the error of the largest.

@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .counts import Counting
+from .earlier_claims import sample_has_relative_errors
 from .environments import as_given, element_type
 from .errors import Inexact
 from .network import Structure
@@ -40,6 +42,7 @@ class Results(Sequence[Result]):
     _structure: Structure | None
     stats: Stats  #: Of the whole job.
     _atol: Atol | None = None
+    _counting: Counting | None = None
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         vars(self).update(state, _records=with_head(state["_records"], _HEAD))
@@ -117,13 +120,15 @@ class Results(Sequence[Result]):
         if self._axes:
             whole = _as_problems(record, self._axes, labels, self._atol)
             stats = Stats(self.stats, runs=int(record["runs"].max()))
-            return whole._with(stats=stats)
+            is_relative = sample_has_relative_errors(whole.assurance, int(stats.runs))
+            return self._proved(whole._with(stats=stats, _has_relative_errors=is_relative))
 
         level, cause, is_wide, claims, runs, value, *environments = record.item()
         assurance = _ASSURANCES[level]
         result = _output(value, assurance, Stats(self.stats, runs=runs), labels)
         result = result._with(precision=_PRECISIONS[is_wide], _atol=self._atol)
-        if claims & _NOTHING_CANCELS_OR_UNDERFLOWS == _NOTHING_CANCELS_OR_UNDERFLOWS:
+        is_claimed = claims & _NOTHING_CANCELS_OR_UNDERFLOWS == _NOTHING_CANCELS_OR_UNDERFLOWS
+        if is_claimed or sample_has_relative_errors(assurance, runs):
             result = result._with(_has_relative_errors=True)
         if environments:
             outputs = [_output(one, assurance, Stats(), None) for one in environments]
@@ -132,7 +137,10 @@ class Results(Sequence[Result]):
         if cause:
             reason = reason_of_loss(f"{name} has lost digits", CAUSES[cause], result.error_estimate)
             raise Inexact(result, CAUSES[cause], reason)
-        return result
+        return self._proved(result)
+
+    def _proved(self, result: Result) -> Result:
+        return self._counting.proved(result) if self._counting else result
 
 
 def no_results(shape: Sequence[Any]) -> Results:
@@ -141,7 +149,10 @@ def no_results(shape: Sequence[Any]) -> Results:
 
 
 def read_samples(
-    summary: dict[str, Any], content: Any, structure: Structure | None
+    summary: dict[str, Any],
+    content: Any,
+    structure: Structure | None,
+    counting: Counting | None = None,
 ) -> Results | Result:
     """One Result if all the samples' indices are axes of the output."""
     words = np.frombuffer(content, "<i8")
@@ -151,7 +162,7 @@ def read_samples(
     shape, axes = summary["samples"]["shape"], summary["samples"]["axes"]
     records = np.frombuffer(content, _record_type(element_type(summary), shapes), math.prod(shape))
     results = Results(
-        records.reshape(shape), axes, structure, Stats(summary["stats"]), atol_of(summary)
+        records.reshape(shape), axes, structure, Stats(summary["stats"]), atol_of(summary), counting
     )
     return results._result_of(results._records, "") if len(axes) == len(shape) else results
 

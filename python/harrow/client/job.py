@@ -11,6 +11,7 @@ from typing import Any
 import httpx
 import numpy as np
 
+from ..counts import Counting
 from ..environments import element_type, read_environments
 from ..errors import HarrowError, JobFailed, NotFound, Unavailable, printable
 from ..network import Structure
@@ -46,11 +47,13 @@ class Job:
         name: str = "",
         structure: Structure | None = None,
         summary: dict[str, Any] | None = None,
+        counting: Counting | None = None,
     ):
         self.id = id
         self.name = name
         self._structure = structure  # For its labels, which the cluster does not keep.
         self._summary = summary  # Of its result, if it was done when it was accepted.
+        self._counting = counting  # For a cluster that still has nodes of format 9.
         self._connection = connection
         self._path = f"/v1/jobs/{id}"
 
@@ -84,11 +87,12 @@ class Job:
         with contextlib.suppress(HarrowError, TimeoutError):  # Then `harrow down` merely keeps it.
             self._read(0, fetched="true")
         if summary.get("samples"):
-            return read_samples(summary, content, self._structure)
+            return read_samples(summary, content, self._structure, self._counting)
         if summary["environments"]:
             return read_environments(summary, content, self._structure)
         numbers = np.frombuffer(content, element_type(summary)).copy()
-        return checked_result(summary, numbers, self._structure)
+        result = checked_result(summary, numbers, self._structure)
+        return self._counting.proved(result) if self._counting else result
 
     def cancel(self) -> JobStatus:
         """Stops the job. One that has ended stays as it is."""

@@ -225,8 +225,13 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
       evidence[i].running.amplified |= later.summary.output(i).running.amplified;
     return later;
   };
+  bool encloses_each_element = answer.outputs() == 1 && !made(Rounding::kDownward).empty();
   const auto compare = [&](std::uint32_t run) {
-    return compare_outputs(plan, answer, result_file, {add_later(run, scratch_file)}, observe);
+    const LaterRun side = add_later(run, scratch_file);
+    encloses_each_element =
+        encloses_each_element && is_near_each_element(answer, result_file, side.summary, side.file,
+                                                      harmless_share(plan.checks.goal));
+    return compare_outputs(plan, answer, result_file, {side}, observe);
   };
   if (auto downward = made(Rounding::kDownward); !downward.empty()) {
     auto upward = made(Rounding::kUpward);  // None if it is the answer.
@@ -275,6 +280,7 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
       next->doubt = "it passes as a whole, but not in each problem";
   }
   if (auto* accuracy = std::get_if<Accuracy>(&conclusion.verdict)) {
+    if (encloses_each_element) accuracy->may_underflow = false;
     accuracy->precision = precision_of(plan);
     accuracy->has_low_parts = wide::gives_low_parts(plan);
   }

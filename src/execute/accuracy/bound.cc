@@ -85,6 +85,31 @@ double bound_after(double roundings) {
   return 2 * total < 1 ? total / (1 - 2 * total) : INFINITY;
 }
 
+double harmless_share(const AccuracyGoal& goal) {
+  return std::min(goal.tolerance, AccuracyGoal().tolerance);
+}
+
+bool is_near_each_element(const ResultSummary& answer, const Path& answer_file,
+                          const ResultSummary& side, const Path& side_file, double share) {
+  constexpr std::int64_t kWidestShift = 4096;
+  const long double scale = std::ldexp(
+      1.0L, static_cast<int>(std::clamp(side.exp2 - answer.exp2, -kWidestShift, kWidestShift)));
+  const File file = File::open(answer_file);
+  std::vector<Complex> ours;
+  std::uint64_t done = 0;
+  bool is_near = true;
+  visit_elements(side, File::open(side_file), [&](std::span<const Complex> theirs) {
+    ours.resize(theirs.size());
+    read_elements(file, answer.element, answer.first_element + done, ours);
+    done += ours.size();
+    for (std::size_t i = 0; i < ours.size(); ++i) {
+      const long double own = ours[i].real();
+      is_near &= std::abs(own - scale * theirs[i].real()) <= share * own;
+    }
+  });
+  return is_near;
+}
+
 bool may_hide_last_unit(const Accuracy& accuracy) {
   return accuracy.log2_error > -2;
 }

@@ -12,6 +12,7 @@
 
 #include "base/file.h"
 #include "execute/accuracy/verdict.h"
+#include "execute/sum_file.h"
 #include "network/leaf_file.h"
 #include "plan/plan.h"
 
@@ -25,6 +26,13 @@ bool all_counts(const LeafFile& leaf_file);
 // Relative to the computed result.
 double rounding_bound(const Plan& plan);
 double bound_after(double roundings);
+
+// The share of itself within which an enclosure must hold each element, for an underflow to count
+// as harmless.
+double harmless_share(const AccuracyGoal& goal);
+// Whether each element of one side of an enclosure is within that share of the answer's.
+bool is_near_each_element(const ResultSummary& answer, const Path& answer_file,
+                          const ResultSummary& side, const Path& side_file, double share);
 
 // Whether an error may keep a client from rounding to the right whole number.
 bool may_hide_last_unit(const Accuracy& accuracy);

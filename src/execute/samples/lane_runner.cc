@@ -244,6 +244,7 @@ void LaneRunner::take_answer(Trial& trial, std::uint32_t lane, bool underflowed)
 void LaneRunner::take_check(Trial& trial, std::uint32_t lane, std::uint32_t run) {
   constexpr std::int64_t kWidestShift = 4096;  // A long double holds the square of that power.
   const std::size_t parts = is_real(program_.element) ? 1 : 2;
+  const long double share = harmless_share(checks_[0].goal);
   const std::byte* place = &trial.record[sizeof(RecordHead)];
   for (std::size_t number = 0; number < program_.outputs.size(); ++number) {
     Evidence& evidence = trial.evidence[number];
@@ -259,6 +260,8 @@ void LaneRunner::take_check(Trial& trial, std::uint32_t lane, std::uint32_t run)
       double answer = 0;
       std::memcpy(&answer, place, sizeof answer);
       const long double difference = answer - scale * numbers_[i];
+      if (!is_perturbed(checks_[0].runs[run]))
+        trial.has_loose_element |= !(std::abs(difference) <= share * std::abs(answer));
       square = (i % parts == 0 ? 0 : square) + difference * difference;
       worst = std::max(worst, square);
     }
@@ -293,7 +296,8 @@ void LaneRunner::judge(Trial& trial, std::uint32_t run) const {
       trial.wanted = next->run;
       return;
     }
-    const Accuracy accuracy = with_claims(std::get<Accuracy>(verdict), checks, evidence);
+    Accuracy accuracy = with_claims(std::get<Accuracy>(verdict), checks, evidence);
+    if (evidence.enclosure && !trial.has_loose_element) accuracy.may_underflow = false;
     head.claims &= claims_of(accuracy);
     has_overflowed |= checks.goal.atol > 0 && accuracy.log2_error == INFINITY;
     head.inexactness = std::max(head.inexactness, static_cast<std::uint8_t>(accuracy.inexactness));

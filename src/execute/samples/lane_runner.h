@@ -34,6 +34,7 @@ class LaneRunner {
     std::vector<Evidence> evidence;           // By output.
     std::optional<std::uint32_t> wanted = 0;  // The run.
     bool is_left_over = false;
+    bool has_loose_element = false;  // Its enclosure does not hold each by itself.
   };
   using Group = std::span<Trial* const>;
   // A run that checks an answer shares nothing with it that a fault could have spoilt. It reads all
