@@ -50,6 +50,26 @@ def test_an_allowance_shrinks_with_its_numbers(way):
             float(weigh(np.array([1, 1e20])))
 
 
+@pytest.mark.parametrize("norm", [1, 1e14, 1e30, 1e200])
+def test_no_allowance_excuses_a_root_of_a_zero(norm):
+    left, *others = batch(zero(np.random.default_rng(0)))
+    z = harrow.contract([norm * left, *others], *BATCH, atol=1e-12 * norm, precision="double")
+    for degree in 1 / 100, 1 / 4, 1 / 2:
+        roots = abs(z) ** degree
+        assert float(roots[0]) == pytest.approx(norm**degree)
+        with pytest.raises(harrow.Inexact):
+            _ = roots.value
+
+
+def test_but_a_small_one_does_and_a_value_with_digits_keeps_its_own():
+    rng = np.random.default_rng(0)
+    z = harrow.contract(batch(zero(rng)), *BATCH, atol=1e-6, precision="double")
+    assert float(abs(z[1]) ** 0.5) < 1e-6
+    left, *others = batch(small(rng, 1e-9))
+    z = harrow.contract([1e30 * left, *others], *BATCH, atol=1e18, precision="double")
+    assert float(abs(z[1]) ** 0.01) == pytest.approx(abs(z.value[1]) ** 0.01)
+
+
 @pytest.mark.parametrize("precision", [None, "double"])
 def test_each_of_several_weighted_sums_is_right_for_the_given_doubles_or_raises(precision):
     """Closed walks on a ring, from its spectrum. The odd ones would be 0 with exact cosines."""

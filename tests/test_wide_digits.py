@@ -70,6 +70,22 @@ def test_but_problems_that_are_far_apart_are_given_with_fewer_and_say_so(client)
         assert found[1].log10() == pytest.approx(math.log10(2) * 1801)
 
 
+@pytest.mark.parametrize(
+    "bonds",
+    [
+        np.exp(np.multiply.outer([0.1, 0.5, 2], [[0, 3, 0], [0, 0, 0], [0, 0, 0]])),
+        np.array([np.tri(9), np.tri(9)[::-1]]),
+    ],
+    ids=["by weights", "by zeros"],
+)
+def test_also_if_their_tensors_are_normalised(client, bonds):
+    bonds, sites = bonds / bonds.sum((1, 2), keepdims=True), 600
+    ring = [("z", site, (site + 1) % sites) for site in range(sites)]
+    found = client.submit([bonds] * sites, ring, ["z"], precision="wide").result()
+    exact = sites * np.log10(abs(np.linalg.eigvals(bonds)).max(1))
+    assert found.log10() == pytest.approx(exact, abs=1)
+
+
 def test_each_problem_is_rounded_and_compared_by_its_own_error():
     left = np.array([[1, 1.75], [3, 4], [10**9, 1], [1e20, 0]])
     right = np.array([[1, 1], [1, 1], [10**9, 1], [1e20, 0]])
@@ -80,9 +96,42 @@ def test_each_problem_is_rounded_and_compared_by_its_own_error():
         assert (z[:3] == [Fraction(11, 4), 7, 10**18]).tolist() == [True, True, False]
 
 
+def beside_a_huge_zero(tensors):
+    left = np.array([[2.75, 0], [1e30, -1e30], [5, 0], [10**12, 1]])
+    right = np.array([[1, 1], [0.3, 0.3], [1, 1], [1, 1]])
+    arrays, inputs = (
+        [left, right, *[np.ones(4)] * (tensors - 2)],
+        ["bi", "bi", *"b" * (tensors - 2)],
+    )
+    return harrow.contract(arrays, inputs, "b", precision="wide", atol=1e6)
+
+
+@pytest.mark.parametrize("tensors", [2, 10])
+def test_a_zero_within_its_atol_spoils_no_comparison_of_the_others(tensors):
+    z = beside_a_huge_zero(tensors)
+    assert 0 < z[0] < z[2] and z[0] != 3 and z[0] == Fraction(11, 4) and z[3] > 10**12
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: a job does not say which passed by atol")
+def test_nor_their_estimates():
+    assert beside_a_huge_zero(10)[0].error_estimate <= 2e-10
+
+
 def test_and_no_worse_than_in_doubles_if_format_9_has_pickled_it():
     z = pickle.loads(SAVED["wide, pickles-9"][0])
     assert z[0] > 1 and z[2] < 1e-59 and math.ceil(z[2]) == 1
+
+
+def test_small_entries_of_a_tensor_compare_no_worse_than_in_doubles():
+    spins = 120
+    step = np.eye(spins + 1) + np.eye(spins + 1, k=1)
+    inputs = [(0,), *((k, k + 1) for k in range(spins))]
+    whole = harrow.contract([np.eye(spins + 1)[0], *[step] * spins], inputs, precision="wide")
+    exact = np.array([math.comb(spins, k) for k in range(spins + 1)], object)
+    for counts in whole, pickle.loads(pickle.dumps(whole)), whole.conj()[:]:
+        assert (counts > 0).all() and (counts == exact).all()
+        assert (counts < exact + 1)[exact < 2**52].all()
+        assert counts[1] != 0 and counts[2] > 100 and counts[1] > counts[0]
 
 
 def test_wide_numbers_within_their_errors_are_equal():

@@ -15,8 +15,23 @@ Found by independent tests of the clients and of accuracy.
 ## Problems that are far apart
 
 Low parts share one exponent, so problems more than about 1e290 apart cannot all have them. `contract` then gives each its own exponent by a second job, in doubles and with an estimate that says so; a tolerance below 1e-15 raises.
-`submit` has no second job. Never running it as samples would have brought alarms to scans of thousands of tensors, so it does if the sizes of the tensors put the problems 2^600 apart. A wrong guess gives an alarm or fewer digits, and never a wrong estimate.
+`submit` has no second job. Never running it as samples would have brought alarms to scans of thousands of tensors, so it does if the problems may be 2^600 apart. A wrong guess gives an alarm or fewer digits, and never a wrong estimate.
 Low parts in the records of samples would cure this, but clients of format 9 would misread those.
+
+## What the first fix broke
+
+An independent test of it found three regressions.
+
+**Exact small entries equalled 0 and each other.** For C(120, k) as one wide tensor, `g[1] == 0` and `g[1] == 120` were both true, since every difference within the error of the largest entry counted as none. Doubles were right.
+Now two numbers are equal only if they also agree in as many digits as the largest entry has, or as a double has.
+
+**A zero that passed by its `atol` gave its error to the other problems.** Beside one whose terms were 3e29, `2.75 > 0` was false, and `floor(2.75)` was 3. A job states only the worst error of such problems, and not which they are; as samples, each had had its own.
+The rule above cures the comparisons. And `floor`, `ceil` and `int` no longer move to the nearest whole number for an error of half a unit or more, within which every number has one.
+The estimates of the others remain too large, as they always were on few tensors, so `round` or a logarithm may raise, and `floor` may still move by less than that error. The cure is a list of those problems in the job's record, for which there was no time.
+Running every batch with an `atol` as samples again would take half the digits from all of them, whereas this needs a zero whose terms are some 1e15 times another problem.
+
+**`submit` of a normalised scan raised for underflow.** The guess of the span used the sums of the tensors, which were all 1. Now it compares the problems entry by entry, which bounds the ratio of their terms.
+That errs towards samples, and so towards 16 digits: for random tensors from roughly 150 on. A tolerance that samples cannot meet therefore never goes that way.
 
 ## Test
 

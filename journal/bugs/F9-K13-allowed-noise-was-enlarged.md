@@ -10,6 +10,10 @@ An allowance never grew, but it shrank only in a quotient by a result. Now it sh
 Letting it grow back to the `atol` would be no cure, since `z / 1e30 * 1e20` is then just `z * 1e-10`.
 The cost: `z / 1000 * 1000` raises for a zero whose error is above both 1e-10 and a thousandth of its `atol`.
 
+An independent test of that fix found that an allowance outlived a root too. For `z` = [1e30, 0], `abs(z) ** (1 / 100)` gave [1.995, 1.392], since the allowance shrank only as the error did. At the scale of 1 it raised.
+The root of the allowance, 1.51, would still excuse that. So for an entry within its error of zero, the allowance counts as the tolerance's share of some norm, and becomes that share of the norm's root.
+It is not cut below the square root of the tolerance, so `abs(variance) ** 0.5` with `atol=1e-6` works as before. Entries that have digits keep theirs.
+
 ## A small problem among zeros: mostly fixed
 
 With `precision="double"`, a problem of 1e-16 passed as one of its batch's zeros, though doubles gave up to seven of its digits ([N1628](N1628-a-zero-excused-an-inexact-problem.md)). Of n zeros, one agrees with its check to 1/n by luck, so one check cannot show more.

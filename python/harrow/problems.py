@@ -44,8 +44,9 @@ def checked_result(
     if of_both := summary.get("low_parts"):
         low = numbers.reshape(-1)[size : 2 * size].reshape(mantissa.shape)
         log2_error = -math.inf if estimate == 0 else _figure(of_both["log2_error"])
-        low_parts, rounding = LowParts(mantissa, low, shared.exp2, log2_error, estimate), _ROUNDING
-        if 0 < (own := _figure(of_both["error_estimate"])) < math.inf:  # The mantissa has more.
+        own, rounding = _figure(of_both["error_estimate"]), _ROUNDING
+        low_parts = LowParts(mantissa, low, shared.exp2, log2_error, estimate, own)
+        if 0 < own < math.inf:  # The mantissa has more.
             log2_error += math.log2(1 + rounding / own)
             shared = Shared(mantissa, shared.exp2, own + rounding, log2_error)
     entries, losses = None, None
@@ -169,11 +170,14 @@ def _by_problem(
     wide: LowParts, found: dict[str, Any], shared: Shared, entries: Entries | None
 ) -> LowParts:
     """Each problem that has passed has an error of its own size."""
-    of_both = replace(shared, error_of_problems=_figure(found["error_of_others"]))
+    relative = min(_figure(found["error_of_others"]), shared.error_of_problems)
+    of_both = replace(shared, error_of_problems=relative)
     errors = np.minimum(of_both.log2_noise_by_problem + wide.exp2, wide.log2_error)
     if entries:
         errors = np.where(inexact(entries), wide.log2_error, errors)
-    return replace(wide, log2_error=errors)
+    if shared.log2_error_within_atol > -math.inf:  # That error is a zero's, and not the others'.
+        relative = 0.0
+    return replace(wide, log2_error=errors, relative_error=relative)
 
 
 def _with_verdicts(summary: dict[str, Any], shared: Shared) -> tuple[Entries, Losses]:

@@ -99,17 +99,17 @@ def sweep_as_samples(
     """As `problems_as_samples`, where that is sure to lose nothing; otherwise unchanged.
 
     Samples share no work. Nor do they get a norm's real form, symmetry sectors or rounded splits.
-    And they have no low parts. But if no second job can follow, problems that seem too far apart
-    for one exponent get their first 16 digits as samples, rather than an alarm.
+    And they have no low parts. But if no second job can follow, problems that may be too far apart
+    for one exponent get their first 16 digits as samples, if those can meet the tolerance.
     """
     holders = problem_indices(network.structure)
     least = max(_LEAST_SWEPT_TENSORS, _LEAST_SWEPT_SHARE * len(network.arrays))
     if min(holders.values(), default=0) < least or any(map(options.get, _OPTIONS_FOR_THE_WHOLE)):
         return network
-    if may_keep_low_parts(network.structure, options) and not (
-        is_only_job and _log2_span(network, list(holders)) > _SAFE_LOG2_SPAN
-    ):
-        return network
+    if may_keep_low_parts(network.structure, options):
+        needs_them = may_keep_low_parts(network.structure, options | {"precision": None})
+        if needs_them or not (is_only_job and _may_be_far_apart(network, list(holders))):
+            return network
     for array, labels in zip(network.arrays, network.structure.inputs, strict=True):
         own_axes = [axis for axis, label in enumerate(labels) if label not in holders]
         if not _is_plain(array, own_axes, may_be_norm):
@@ -117,16 +117,22 @@ def sweep_as_samples(
     return problems_as_samples(network) or network
 
 
-def _log2_span(network: Network, problems: list[Hashable]) -> float:
-    """Between the largest and the smallest problem, by the sizes of their tensors."""
-    total: Any = 0
+def _may_be_far_apart(network: Network, problems: list[Hashable]) -> bool:
+    """No term of a problem is fainter, beside the others', than its faintest entries make it."""
+    log2_shares: Any = 0
     for array, labels in zip(network.arrays, network.structure.inputs, strict=True):
-        if kept := [labels.index(label) for label in problems if label in labels]:
-            operands: list[Any] = [abs(array), list(map(labels.index, labels)), kept]
-            sizes = np.einsum(*operands)
-            shape = [network.structure.sizes[one] if one in labels else 1 for one in problems]
-            total = total + np.log2(np.where(sizes > 0, sizes, 1)).reshape(shape)
-    return float(np.ptp(total))
+        if not (kept := [labels.index(label) for label in problems if label in labels]):
+            continue
+        counts = [array.shape[axis] for axis in kept]
+        sizes = abs(np.moveaxis(array, kept, range(len(kept)))).reshape(math.prod(counts), -1)
+        largest = sizes.max(0)
+        # Where an entry is missing altogether, only the least term may be left.
+        lacks_some = ((sizes == 0) & (largest > 0)).any(1, keepdims=True)
+        with np.errstate(all="ignore"):
+            own = np.log2(sizes) - np.log2(np.where(lacks_some, largest.sum(), largest))
+        shape = [network.structure.sizes[one] if one in labels else 1 for one in problems]
+        log2_shares = log2_shares + own.min(1, initial=0, where=sizes > 0).reshape(shape)
+    return bool(np.min(log2_shares) < -_SAFE_LOG2_SPAN)
 
 
 def _is_plain(array: NDArray[Any], own_axes: list[int], may_be_norm: bool) -> bool:

@@ -16,7 +16,7 @@ import numpy as np
 
 from .doubles import shifted
 from .entries import EXP2_LIMIT, Doubts, Entries, Failure, log2_of, normalised, quiet
-from .rule import allowed, allowed_after, inexact, is_of_atol, with_poles
+from .rule import allowed, allowed_after, as_root, inexact, is_of_atol, with_poles
 
 # Relative. It covers one operation on complex doubles, a division included.
 _LOG2_ROUNDING = math.log2(8 * 2.0**-53)
@@ -269,4 +269,4 @@ def _root(a: Entries, exponent: Fraction) -> Entries:
     gain = np.fmin(steepest_slope, (degree - 1) * a.log2_errors) + rest
     gain = np.where(a.log2_errors == math.inf, 0, gain)
     root = np.exp2(rest) * a.mantissa**degree
-    return _outcome(root, exp2, [(a, gain)], lambda: degree * _terms(a))
+    return as_root(_outcome(root, exp2, [(a, gain)], lambda: degree * _terms(a)), a, degree)

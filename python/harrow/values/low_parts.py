@@ -12,6 +12,8 @@ from numpy.typing import NDArray
 
 from .entries import Entries, Logs, Selection, log2_of, quiet
 
+_LAST_DIGIT = 2.0**-53  # Of a double, relative.
+
 
 @dataclass(frozen=True, eq=False)
 class LowParts:
@@ -22,11 +24,12 @@ class LowParts:
     exp2: int
     log2_error: Logs | float  # Of that, absolute. It is broadcast, so each problem has its own.
     error_estimate: float | None = None  # As the job has stated it, of its whole result.
+    relative_error: float = 0.0  # Of the largest entry of a tensor or a problem.
 
     def taken(self, select: Selection) -> "LowParts":
         errors = np.asarray(select(np.broadcast_to(self.log2_error, self.high.shape)))
         high, low = np.asarray(select(self.high)), np.asarray(select(self.low))
-        return LowParts(high, low, self.exp2, errors)
+        return replace(self, high=high, low=low, log2_error=errors, error_estimate=None)
 
     def part(self, take: Callable[[Any], Any]) -> "LowParts":
         """For what rounds nothing, such as the real part."""
@@ -39,16 +42,25 @@ class LowParts:
         sizes = log2_of(self.high.imag) + self.exp2
         return bool(np.any(sizes > np.maximum(self.log2_error, log2_least)))
 
+    def _log2_margins(self) -> Any:
+        """How far each entry may be from a number that it equals.
+
+        The error is that of the largest entry, and a small one may well be exact. So none is given
+        fewer digits than the largest has, or than a double would compare.
+        """
+        relative = math.log2(max(self.relative_error, _LAST_DIGIT))
+        return np.fmin(self.log2_error, log2_of(self.high) + self.exp2 + relative)
+
     @quiet
     def signs_against(self, other: Any, signs: Any, difference: Entries) -> Any:
         """The signs of its differences from low parts, whole numbers or fractions.
 
         `signs` and `difference` are those of the doubles. Where that is within its error, all the
-        digits decide, and numbers that differ by no more than their errors are equal.
+        digits decide, and numbers that differ by no more than their margins are equal.
         """
-        log2_errors = self.log2_error
+        log2_errors = self._log2_margins()
         if isinstance(other, LowParts):
-            log2_errors = np.logaddexp2(log2_errors, other.log2_error)
+            log2_errors = np.logaddexp2(log2_errors, other._log2_margins())
         elif (other := np.asarray(other)).dtype.kind not in "biuO":
             return signs
 

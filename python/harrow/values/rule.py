@@ -7,8 +7,8 @@ error, and what an `atol` allows. No inexact entry leaves by itself. An error wi
 doubt too: that of a quotient or a logarithm whose divisor or argument may be zero.
 
 An `atol` is absolute. A factor enlarges a doubt but never its allowance, and each term of a sum
-brings its own. A small factor shrinks both: see `allowed_after`. Only a quotient by a result has
-another unit: see `as_ratio`.
+brings its own. A small factor shrinks both: see `allowed_after`. Only a quotient by a result and a
+root have another unit: see `as_ratio` and `as_root`.
 
 A batch's zeros, such as forbidden amplitudes, are inexact too. They leave only along with their
 batch, and only while they are within the tolerance of its largest sound entry.
@@ -106,6 +106,21 @@ def allowed_after(a: Entries, log2_factor: Logs) -> Logs:
     before = allowed(a)
     least = np.minimum(before, a.doubts.failure.log2_tolerance if a.doubts else -math.inf)
     return np.asarray(np.maximum(before + np.fmin(log2_factor, 0), least))
+
+
+@quiet
+def as_root(root: Entries, a: Entries, degree: float) -> Entries:
+    """For `a**degree`. A root lifts the noise of a zero towards the other values, at any scale.
+
+    So there the allowance becomes the tolerance's share of the root of the norm, of which it was
+    that share before. A small one stays, as for the square root of a variance that is zero.
+    """
+    if not (doubts := root.doubts) or (before := doubts.log2_allowed) is None:
+        return root
+    tolerance = doubts.failure.log2_tolerance
+    most = np.maximum(tolerance + degree * (allowed(a) - tolerance), tolerance / 2)
+    after = np.where(reaches_zero(a), np.minimum(before, most), before)
+    return replace(root, doubts=replace(doubts, log2_allowed=after))
 
 
 @quiet
