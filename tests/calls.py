@@ -67,6 +67,17 @@ def gradient_of_a_batch(**options):
         return np.asarray(value)
 
 
+def mapped_in_jax(around=lambda function: function, **options):
+    import jax
+
+    import harrow.jax
+
+    def trace(one):
+        return harrow.jax.contract([one, one], ["ij", "ji"], **options)
+
+    return np.asarray(jax.vmap(around(trace))(np.float32([MATRIX, 2 * MATRIX, MATRIX])))
+
+
 def with_a_result(**options):
     return harrow.contract(
         [harrow.contract([MATRIX] * 2, ["ij", "jk"]), MATRIX], ["ij", "ji"], **options
@@ -90,10 +101,8 @@ WHOLE: dict[str, Callable[..., Any]] = {
     "amplitude": lambda **o: harrow.amplitude(STEP, "00", **o),
     "amplitudes of a state": lambda **o: harrow.amplitudes(state(), ["000", "101"], **o),
     "powers": lambda **o: row().powers(ENDS, ENDS, [1, 2, 5], **o),
-    "powers of one length": lambda **o: row().powers(ENDS, ENDS, [4], **o),
     "eigenvalues": lambda **o: row().eigenvalues(2, **o),
     "echo": lambda **o: harrow.echo("00", STEP, 3, **o),
-    "echo of no step": lambda **o: harrow.echo("00", STEP, 0, **o),
     "evolve": lambda **o: harrow.evolve("00", STEP, 3, {0: "Z"}, **o),
     "jax": lambda **o: in_jax("contract", [MATRIX] * 2, ["ij", "jk"], **o),
     "jax, with a gradient": gradient_of_a_batch,
@@ -108,6 +117,7 @@ IN_PARTS: dict[str, Callable[..., Any]] = {
         lossy_state(), ["00", "01", "10", "11"], **o
     ),
     "jax, restored": lambda **o: in_jax("contract", ROWS, ["bi", "bi"], "b", **o),
+    "jax, mapped": mapped_in_jax,
     "einsum of booleans": lambda **o: harrow.einsum("ii", MATRIX > 0, **o),
     "a result as a tensor": with_a_result,
     "amplitudes in groups": lambda **o: harrow.amplitudes(STEP, ["11", "00", "10", "01"], **o),
@@ -117,6 +127,11 @@ IN_PARTS: dict[str, Callable[..., Any]] = {
     "sample": lambda **o: harrow.sample(state(), 4, **o),
 }
 CALLS = WHOLE | IN_PARTS
+# These give a list of one, and their job has that number without the list.
+OF_ONE_READING: dict[str, Callable[..., Any]] = {
+    "powers of one length": lambda **o: row().powers(ENDS, ENDS, [4], **o),
+    "echo of no step": lambda **o: harrow.echo("00", STEP, 0, **o),
+}
 
 
 def values_of(answer):

@@ -3,6 +3,8 @@
 import hashlib
 import uuid
 
+import cotengra
+import jax
 import numpy as np
 import pytest
 
@@ -22,6 +24,33 @@ def summary_of(cluster, job):
 def test_every_kind_of_call_is_picked_up_whole_or_refused(cluster, client, kind):
     name = f"picking up {kind}"
     calls.assert_picked_up(cluster, kind, name, calls.make(client, kind, name))
+
+
+@pytest.mark.parametrize("kind", calls.OF_ONE_READING)
+def test_the_name_of_a_single_reading_gives_its_number(client, kind):
+    answer = calls.OF_ONE_READING[kind](client=client, name=(name := uuid.uuid4().hex))
+    assert answer.shape == (1,) and calls.is_same(client.job(name).result(), answer[0])
+
+
+def test_a_single_reading_takes_a_tree_for_its_sweeps_network():
+    shape = calls.row().sweep(calls.ENDS, calls.ENDS, [4]).network.structure
+    tree = cotengra.array_contract_tree(shape.inputs, (), shape.sizes, canonicalize=False)
+    powers = calls.OF_ONE_READING["powers of one length"]
+    assert calls.is_same(powers(optimize=tree), powers())
+
+
+@pytest.mark.parametrize(
+    "around",
+    [jax.jit, jax.grad, lambda trace: lambda one: jax.vmap(trace)(one[None])],
+    ids=["compiled", "a gradient", "mapped twice"],
+)
+def test_each_entry_of_a_mapped_call_is_a_part(client, around):
+    name = uuid.uuid4().hex
+    answer = calls.mapped_in_jax(around, client=client, name=name, idempotency_key=name)
+    assert calls.is_same(answer, calls.mapped_in_jax(around))
+    assert [job.part for job in client.jobs(name=name)] == [True, True]  # Two entries are equal.
+    with pytest.raises(harrow.Refused, match="only parts"):
+        client.job(name)
 
 
 @pytest.mark.instant_and_queued
@@ -110,7 +139,7 @@ def test_a_python_client_of_format_8_is_told_to_upgrade(cluster, tmp_path):
         headers |= {"Harrow-SHA256": hashlib.sha256(body).hexdigest()}
         return request(cluster, "POST", "/v1/jobs", content=body, headers=headers)
 
-    of_python = "Harrow-Request-Id", "Harrow-Call", "Idempotency-Key"
+    of_python = "harrow-request-id", "Harrow-Call", "Idempotency-Key"
     refusal = submit(*of_python)
     assert refusal.status_code == 400 and "too old" in refusal.json()["error"]
     assert submit(*of_python, **{"User-Agent": "harrow-python"}).is_success  # That of format 9.

@@ -38,11 +38,11 @@ WRITES = {
     "place": lambda r: np.place(r, MATRIX > 0, 0),
     "put_along_axis": lambda r: np.put_along_axis(r, np.zeros((1, 3), int), 0, 0),
     "at": lambda r: np.add.at(r, 0, 1),
-    "nan_to_num": lambda r: np.nan_to_num(r, copy=False),
+    "out of a median": lambda r: np.median([MATRIX] * 3, 0, r, overwrite_input=True),
     "out": lambda r: np.dot(MATRIX, MATRIX, out=r),
     "out by position": lambda r: np.cumsum(MATRIX, 0, None, r),
     "out of a ufunc": lambda r: np.exp(MATRIX, r),
-    "asarray": lambda r: np.asarray(r, copy=False),
+    "asarray": lambda r: np.asarray(r, copy=False).fill(0),
 }
 
 
@@ -59,3 +59,21 @@ def test_but_what_numpy_gives_is_the_callers_own():
         array[0] = 0
     np.copyto(target, result)
     assert np.array_equal(target, MATRIX)
+
+
+MAY_SKIP_A_COPY = {
+    "nan_to_num": lambda r: np.nan_to_num(r, copy=False),
+    "median": lambda r: np.median(r, overwrite_input=True),
+    "by position": lambda r: np.nanmedian(r, 0, None, True),
+    "percentile": lambda r: np.percentile(r, 30, overwrite_input=True),
+    "masked_less": lambda r: np.ma.masked_less(r, 5, copy=False).sum(),
+    "asarray": lambda r: np.asarray(r, copy=False),
+}
+
+
+@pytest.mark.parametrize("way", MAY_SKIP_A_COPY)
+def test_leave_to_skip_a_copy_gives_the_value_and_spoils_no_result(way):
+    falling = 10 - MATRIX
+    result = harrow.contract([falling], ["ij"])
+    assert np.array_equal(MAY_SKIP_A_COPY[way](result), MAY_SKIP_A_COPY[way](falling.copy()))
+    assert np.array_equal(result.value, falling)

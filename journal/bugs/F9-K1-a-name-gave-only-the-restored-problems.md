@@ -22,7 +22,7 @@ Five places made further jobs, and each chose their names and keys by itself. A 
 Every further job gets its options from `further_job` in `parts.py`, and must say what it is to the answer: all of it, a part, or an aside. Only the first kind keeps the name. [The decision](../decisions/what-a-name-gives.md) has the other designs.
 A call on a cluster always has a key, so Ctrl-C in a second job says how to find both. The header `Harrow-Part` marks a part in the job's record, named or not.
 
-The command lists all readings. A sweep of one length has its axis in the job itself. A result counts as fetched only if its low parts were saved, or printed with no file asked for.
+The command lists all readings. A result counts as fetched only if its low parts were saved, or printed with no file asked for.
 A job that may go wide stores another fingerprint than one in doubles, and a request in doubles matches only the latter. `contract` keeps its first job in doubles, so if `submit` has used its key before, it asks again without the mark.
 
 ## Test
@@ -33,3 +33,25 @@ A job that may go wide stores another fingerprint than one in doubles, and a req
 
 A batch of which some problems were restored can no longer be picked up by name, but by repeating the call with its key. Without a key, the first job's id still gives the problems that were sound.
 Two bytes in a job's record. Jobs that format 9 has named wrongly stay so.
+
+## What an independent test of the fix found
+
+**Under `jax.vmap` the name gave the last entry.** jax ran the callback once for each entry, and each job looked like a whole call. The call now has its own rule for `vmap`, in which each job is a part.
+Its key is the call's with a digest of the entry's numbers, so a mapped call can be repeated by its key; before, its second entry was refused. A loop such as `lax.map` still makes separate calls.
+See `test_each_entry_of_a_mapped_call_is_a_part`.
+
+**The axis of a single reading is undone.** It made `powers` of one length refuse a tree for its sweep's network, and changed its key. Without it the name gives the right number, only not in a list, which the manual had always said.
+See `test_a_single_reading_takes_a_tree_for_its_sweeps_network`.
+
+**Keys from format 9 were refused,** for 11 of 44 calls. Several fixes had each changed what a call submits, and no test repeated an older client's call. `test_a_key_of_format_9s_client_finds_its_jobs` now does.
+
+| call | cause | now |
+|---|---|---|
+| `powers` of one length, `echo` of no step | The added axis. | Found. |
+| `evolve` | It no longer sent an `atol`. | Found, unless its tolerance is below 3e-13, its circuit is long, or it has over 4,000 readings. It sends the `atol` again, which our engine ignores. Nodes of format 9 need it for a mean of zero, so the client may again be upgraded first. |
+| A batch or samples of which some were restored | The second job had another key, and ran again. | Found if the call has no name. With one, the second job's name has changed, so it still runs again. |
+| A circuit from text or qiskit with over 16 computed gates | [K5](F9-K5-copies-of-a-gate-shared-its-rounding.md) rounds them differently. | Refused. The older job has other tensors, and may exceed its estimate. |
+| A wide scan on eight tensors or more, and an exponent beyond 300 | [K11](F9-K11-the-client-dropped-wide-digits.md). | Refused. The older job lacks the digits. |
+| Format 9's `contract` of a batch, after its `submit` to our nodes with the same key | Its request is just that of a network that must stay in doubles. | Refused. To accept it would give such a network a wide job's answer. |
+
+A fingerprint that ignored the last bits of the tensors would have found the circuits, but also the job of a call whose numbers truly differ by so little.

@@ -5,6 +5,7 @@
 
 import contextlib
 import functools
+import hashlib
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -157,11 +158,11 @@ def _contract(
             )
         return finish(result, dtype) if finish else result
 
-    def value_of(values: dict[int, Any], power: Any) -> np.ndarray:
-        return _rounded(run(values, power, inputs, output), dtype, "the value")
+    def value_of(values: dict[int, Any], power: Any, **own: Any) -> np.ndarray:
+        return _rounded(run(values, power, inputs, output, **own), dtype, "the value")
 
-    def value_to_pull_back(values: dict[int, Any], power: Any) -> Any:
-        result = run(values, power, inputs, output)
+    def value_to_pull_back(values: dict[int, Any], power: Any, **own: Any) -> Any:
+        result = run(values, power, inputs, output, **own)
         value = _rounded(result, dtype, "the value")
         return value, value * ~may_be_zero(result._entries())
 
@@ -171,8 +172,8 @@ def _contract(
             for number in variables
         }
 
-    def value_and_gradient(values: dict[int, Any], power: Any) -> Any:
-        result = run(values, power, inputs, (), environments=True)
+    def value_and_gradient(values: dict[int, Any], power: Any, **own: Any) -> Any:
+        result = run(values, power, inputs, (), **own | {"environments": True})
         return _rounded(result, dtype, "the value"), gradients(result.environments)
 
     def closed_environments(power: Any, closed: list[np.ndarray]) -> Result:
@@ -192,15 +193,17 @@ def _contract(
         job = functools.partial(closed_environments, power)
         return gradients(sweep.environments(list(variables), job, tolerance))
 
+    call = functools.partial(_call, job_options=None if options.get("client") is None else options)
+
     @jax.custom_vjp
     def contracted(values: dict[int, Any], power: Any) -> jax.Array:
-        return _call(value_of, value_type, values, power)
+        return call(value_of, value_type, values, power)
 
     def forward(values: dict[int, Any], power: Any) -> Any:
         if output:
-            value, known = _call(value_to_pull_back, (value_type, value_type), values, power)
+            value, known = call(value_to_pull_back, (value_type, value_type), values, power)
             return value, (values, power, known)
-        return _call(value_and_gradient, (value_type, environment_types), values, power)
+        return call(value_and_gradient, (value_type, environment_types), values, power)
 
     def backward(saved: Any, cotangent: jax.Array) -> tuple[dict[int, Any], None]:
         if output:
@@ -256,10 +259,19 @@ def _rounded(result: Result, dtype: np.dtype, what: str) -> np.ndarray:
     return value
 
 
-def _call(function: Any, result_types: Any, *values: Any) -> Any:
+def _call(
+    function: Any, result_types: Any, *values: Any, job_options: dict[str, Any] | None = None
+) -> Any:
+    """`job_options` are those of a call on a cluster, if `function` gives that call's answer."""
+
+    def whole(*own: Any) -> Any:
+        return jax.pure_callback(function, result_types, *own, vmap_method="sequential")
+
     @jax.custom_jvp
     def call(*own: Any) -> Any:
-        return jax.pure_callback(function, result_types, *own, vmap_method="sequential")
+        if job_options is None:
+            return whole(*own)
+        return _in_parts_if_mapped(whole, function, result_types, job_options)(*own)
 
     @call.defjvp
     def refuse(*_: Any) -> Any:
@@ -270,3 +282,26 @@ def _call(function: Any, result_types: Any, *values: Any) -> Any:
         )
 
     return call(*values)
+
+
+def _in_parts_if_mapped(
+    whole: Any, function: Any, result_types: Any, options: dict[str, Any]
+) -> Any:
+    """Under jax.vmap each entry has a job, which is a part. Its numbers tell it from the others."""
+
+    def part(*values: Any) -> Any:
+        digest = hashlib.sha256()
+        for array in jax.tree_util.tree_leaves(values):
+            digest.update(np.asarray(array).tobytes())
+        with as_parts(options) as named, further_job(named, digest.hexdigest(), Role.PART) as own:
+            return function(*values, **own)
+
+    def mapped(_: int, are_mapped: list[Any], *values: Any) -> Any:
+        axes = jax.tree_util.tree_map(lambda is_mapped: 0 if is_mapped else None, tuple(are_mapped))
+        one = functools.partial(jax.pure_callback, part, result_types, vmap_method="sequential")
+        outcome = jax.vmap(one, axes)(*values)
+        return outcome, jax.tree_util.tree_map(lambda _: True, outcome)
+
+    call = jax.custom_batching.custom_vmap(whole)
+    call.def_vmap(mapped)
+    return call

@@ -7,7 +7,7 @@ the values of the problems' indices at which it failed.
 import copy
 from collections.abc import Callable, Hashable, Mapping
 from dataclasses import replace
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -79,19 +79,18 @@ def _may_go_wide(network: Network, options: dict[str, Any]) -> bool:
 
 def _in_doubles(job: Job, network: Network, options: dict[str, Any]) -> Result:
     """Unless `submit` has already made the job of that key, which may go wide as a whole."""
-    result: Result
     try:
-        result = job(in_doubles_only(network), options)
+        return cast(Result, job(in_doubles_only(network), options))
     except Refused as refusal:
         if not str(refusal).startswith("the idempotency key"):
             raise
-        result = job(network, options)
-    return result
+        return cast(Result, job(network, options))
 
 
 def _in_wide(job: Job, network: Network, options: dict[str, Any], role: Role) -> Any:
     """What has lost its digits once is not taken on trust."""
-    with further_job(options, "wide/0" if role is Role.WHOLE else "lost", role) as own:
+    is_renamed = role is Role.PART and options.get("name")  # A key holds for one name only.
+    with further_job(options, "lost" if is_renamed else "wide/0", role) as own:
         return job(network, own | {"precision": "wide", "verify": options.get("verify") or None})
 
 

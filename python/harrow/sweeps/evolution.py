@@ -55,7 +55,10 @@ def job_of_means(
     sweep = unrolled(ket, layers, matrices, range(len(layers) + 1), last=zeros)
     are_real = all(np.array_equal(term.matrix, term.matrix.conj().T) for term in terms)
     legend = Legend(tolerance, are_real, [term.norm for term in terms], coefficients)
-    return sweep, {"tolerance": legend.tolerance_of_readings(), "legend": legend.numbers()}
+    share = legend.tolerance_of_readings()
+    # Only nodes of format 9 heed the atol, and need it for a mean of zero. A key covers it too.
+    atol = share * min(term.norm or 1 for term in (_NORM, *terms))
+    return sweep, {"tolerance": share, "atol": atol, "legend": legend.numbers()}
 
 
 def _as_layer(term: Term, qubits: range) -> Layer:

@@ -97,17 +97,11 @@ def unrolled(
 
 def read_sweep(sweep: Sweep, options: dict[str, Any]) -> Result:
     """With one entry for each reading."""
+    result = contract(sweep.network, readings=sweep.readings, **options)
     if sweep.readings:
-        return contract(sweep.network, readings=sweep.readings, **options)
-    # The job has the axis too, for whoever picks it up.
-    arrays, inputs = list(sweep.network.arrays), list(sweep.network.structure.inputs)
-    if options.get("optimize") is None and options.get("path") is None:
-        arrays.append(np.ones(()))  # On one of a norm's own tensors it would hide the conjugate.
-        inputs.append(())
-    arrays[-1], inputs[-1] = arrays[-1][None], ("reading", *inputs[-1])
-    network = as_network(arrays, inputs, ["reading"])
-    result = contract(in_doubles_only(network), **options)
-    return of_problems(result._entries(), result.assurance, None)._with(
+        return result
+    entries = result._entries(lambda numbers: numbers[None])
+    return of_problems(entries, result.assurance, None)._with(
         stats=result.stats, _atol=result._atol
     )
 

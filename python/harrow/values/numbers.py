@@ -320,9 +320,11 @@ class Numbers:
         return nearest if abs(float(number - nearest)) <= 2 ** min(log2_error, 0) else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
-        if copy is False:
-            raise ValueError("a result does not change, so it gives its numbers only as a copy")
-        return np.asarray(self.value, dtype=dtype)
+        array = np.asarray(self.value, dtype=dtype)
+        if copy is False:  # What is written into it would not reach the result.
+            array = array.view()
+            array.flags.writeable = False
+        return array
 
     def __repr__(self) -> str:
         text = self._text(_DEFAULT_FORMAT, prefix="Result(")

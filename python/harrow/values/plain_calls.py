@@ -54,6 +54,11 @@ _PRODUCTS: dict[Any, Any] = {
 }
 # What these make of zeros alone lies among the rest of its batch, and so is a zero again.
 _KEEP_BATCHES = {np.outer, np.kron, np.cumsum}
+# They may use their first argument as scratch, or replace infinities, which no result has.
+_MAY_OVERWRITE = {
+    *(np.median, np.percentile, np.quantile, np.nanmedian, np.nanpercentile, np.nanquantile),
+    np.nan_to_num,
+}
 _NAMES_OF_OPERANDS = ("a", "b", "v", "weights", "initial")
 _SAFE_LOG2_SPAN = 900  # Of a product. The rest of the range is for the length of a sum.
 
@@ -98,6 +103,8 @@ def call(function: Any, arguments: tuple[Any, ...], options: dict[str, Any]) -> 
         given, named = _replaced(
             (arguments, options), lambda one: convert(one.value) if isinstance(one, _Plain) else one
         )
+        if function in _MAY_OVERWRITE and arguments and isinstance(arguments[0], _Plain):
+            given = (np.array(given[0]), *given[1:])
         mishaps = []
         with np.errstate(over="call", under="call", call=lambda kind, _: mishaps.append(kind)):
             return function(*given, **named), bool(mishaps)
