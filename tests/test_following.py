@@ -88,7 +88,7 @@ def test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoi
     options = {"symmetry": False, "planning_seconds": 0.3}
     # The nodes are far slower than the plans assume, and must save all the same. No operation is
     # predicted to be long, so every checkpoint lies between two.
-    rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 7}
+    rates = {"core_flops": 1e10, "network_rate": 1e9, "disk_rate": 1e9, "cores": 7}
     with harrow.LocalCluster(7, "512MiB", checkpoint_seconds=1, max_flops=4e8, **rates) as cluster:
         client = cluster.client()
         whole = submit(client, problem, **options)
@@ -140,7 +140,7 @@ def test_a_dense_job_that_loses_nodes_goes_on_from_its_checkpoint_under_another_
     # Its checkpoints are small for a long time, and only its last rows need seven nodes.
     arrays, inputs, path = lattices((8, 60), (11, 5))
     expected = harrow.contract(arrays, inputs, [], optimize=path, threads=1, verify=False)
-    rates = {"core_flops": 3e10, "network_rate": 2e9, "disk_rate": 2e9, "cores": 9}
+    rates = {"core_flops": 2e9, "network_rate": 2e9, "disk_rate": 2e9, "cores": 9}
     with harrow.LocalCluster(9, "64MiB", checkpoint_seconds=1, max_flops=3e7, **rates) as cluster:
         client = cluster.client()
         job = client.submit(arrays, inputs, [], optimize=path, verify=False)

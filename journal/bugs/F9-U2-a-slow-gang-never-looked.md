@@ -8,9 +8,11 @@ Found by the test suite on a Zen 5 with AVX-512, where `test_on_smaller_nodes_a_
 A gang learns its pace at its first look for an overdue checkpoint, and that came after 0.1 s of *predicted* time, which was half of the run. On a slower processor the same 0.1 s are fewer steps.
 Real jobs can meet this too: the prediction is for the plan's best gang, and the job may run on one node.
 
-**Fix.** The first look comes after 2 ms of predicted time. Later ones follow the measured pace, as before.
+**Fix.** A gang of one first looks after 2 ms of predicted time. Later looks follow the measured pace, as before.
+At first all gangs did so, which was wrong. Each member counts that time by itself, so it is part of the gang's protocol, and an independent test of a rolling upgrade found that gangs of both releases broke at their first look.
+A larger gang so still looks after 0.1 s. It is late only if it is a hundred times slower than predicted, which takes `--max-flops`. To cure that, the coordinator would have to tell all members once the format has risen.
 
-**Tests.** `Lookout.AGangThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds`. The old test's successor, `test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints`, gives its nodes fixed rates that are about as fast, so it is the same on any processor.
+**Tests.** `Lookout.ANodeThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds` and `AGangFirstLooksWhereMembersOfFormat9Do`. The old test's successor, `test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints`, gives its nodes fixed rates, so it is the same on any processor.
 With those no operation is cut into stages, which was the old test's other way to fail. Both its plans turned out to fit the smaller nodes [as they were](F9-M6-began-again-on-larger-nodes.md), so a new layout has a test of its own.
 
-**Cost.** One or two more exchanges of a byte at the start of a gang's work.
+**Cost.** None.

@@ -236,7 +236,7 @@ TEST_F(ExecutorTest, AGangThatIsSlowForItsMarksLooksForCheckpointsBetweenThem) {
   Plan plan = make_plan(strip.network, {.nodes = 3}, {.path = strip.path, .gang_size = 3});
   for (Operation& operation : plan.program.operations) {
     operation.checkpoint_after = false;
-    operation.seconds = kLeastTrustedWork.count();
+    operation.seconds = kFirstLookAfter.count();
   }
   const Problem problem(plan.network);
   RangeTask task = all_ranges(problem, plan)[0];
@@ -276,7 +276,7 @@ TEST_F(ExecutorTest, ResumesFromAnOverdueCheckpointOfAnyProgram) {
     plan.slices_per_range = plan.slices;
     for (Operation& operation : plan.program.operations) {
       operation.checkpoint_after = false;
-      operation.seconds = kLeastTrustedWork.count();
+      operation.seconds = kFirstLookAfter.count();
     }
     std::vector<RangeTask> tasks = all_ranges(problem, plan);
     run_gang(problem, plan, members, tasks);

@@ -515,7 +515,7 @@ class Executor::Member {
     std::uint32_t operations = 1;  // None within a batch.
     double done = 0;               // The share of them.
   } in_hand_;                      // What is being executed.
-  Lookout lookout_;
+  Lookout lookout_{context_.gang_size == 1};
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;

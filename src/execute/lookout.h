@@ -24,6 +24,8 @@ class Lookout {
   // A stride is a power of two of seconds, and is sent as a number of this many bits.
   static constexpr int kStrideBits = 6;
 
+  explicit Lookout(bool is_alone = false) : stride_(is_alone ? kFirstLookAlone : kFirstLookAfter) {}
+
   // Returns whether to look after this operation. Every member gets the same answer.
   bool passes(Seconds predicted) { return (since_look_ += predicted) >= stride_; }
 
@@ -32,7 +34,7 @@ class Lookout {
   // For rank 0, which has been `busy` for so long in all: the stride that takes at most `wanted`.
   std::uint8_t stride_for(Seconds wanted, Seconds busy) const {
     const Seconds done = before_look_ + since_look_;
-    double speed = std::fmin(done / busy, std::max(done, kLeastTrustedWork) / kLeastTimeForAPace);
+    double speed = std::fmin(done / busy, std::max(done, kFirstLookAfter) / kLeastTimeForAPace);
     if (since_look_ > Seconds{0}) speed = std::fmin(speed, since_look_ / (busy - busy_at_look_));
     const double exponent = std::log2(wanted.count() * speed) + kOneSecond;
     return std::fmin(std::fmax(exponent, 0), 2 * kOneSecond - 1);
@@ -57,7 +59,7 @@ class Lookout {
  private:
   static constexpr int kOneSecond = 1 << (kStrideBits - 1);
 
-  Seconds stride_ = kFirstLookAfter;  // These three are predicted times.
+  Seconds stride_;  // These three are predicted times.
   Seconds since_look_{};
   Seconds before_look_{};
   Seconds busy_at_look_{};

@@ -12,12 +12,16 @@ Seconds stride_after(Seconds predicted, Seconds busy, Seconds wanted) {
 }
 
 TEST(Lookout, AFewQuickOperationsDoNotVouchForALongOne) {
-  EXPECT_LT(stride_after(Seconds{0.01}, Seconds{0.005}, Seconds{0.5}), kLeastTrustedWork);
+  EXPECT_LT(stride_after(Seconds{0.01}, Seconds{0.005}, Seconds{0.5}), kFirstLookAfter);
   EXPECT_LT(stride_after(Seconds{0.1}, Seconds{0.001}, Seconds{5}), Seconds{1});
 }
 
-TEST(Lookout, AGangThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds) {
-  EXPECT_TRUE(Lookout().passes(Seconds{2.0 / 500}));
+TEST(Lookout, ANodeThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds) {
+  EXPECT_TRUE(Lookout(true).passes(Seconds{2.0 / 500}));
+}
+
+TEST(Lookout, AGangFirstLooksWhereMembersOfFormat9Do) {
+  EXPECT_EQ(Lookout().stride(), Seconds{0.1});
 }
 
 TEST(Lookout, AMeasuredPaceSetsTheStride) {
