@@ -30,7 +30,7 @@ No timer can be right, since nothing tells a rack that reboots from one that is 
 |---|---|
 | Move its keys to another prefix, and back. | A job has up to 4,096 sums in each run, and a transaction 4,096 operations. So it takes several, with states in between that a backup or a crash can meet. |
 | Two sides, which plans take in turn. | One transaction, but a side is used again. A backup reads a job's record last, so it could pair one plan's sums with another's record. |
-| **Each plan numbers its tasks from an offset that the job has never had.** | One transaction, and no key is ever moved or misread. Repair, drains and collectors scan the same prefixes as before, and needed no change. Backups needed two lines. |
+| **Each plan numbers its tasks from an offset that the job has never had.** | One transaction, and no key is ever moved or misread. Repair, drains and collectors scan the same prefixes as before, and needed no change. |
 
 With one kept plan, a second shrink would have to drop one of two plans of which neither need have overtaken the other. So there is a list, and only one place deletes: the coordinator, when its present plan is ahead.
 
@@ -39,6 +39,16 @@ With one kept plan, a second shrink would have to drop one of two plans of which
 Time left is the plan's predicted work, times the share of its steps that is not saved, over the nodes that it was made for.
 Two plans may have been timed with different rates, and steps are not equally dear. So to delete, the present plan must be ahead in both the share and the time, and by both its saved steps and the work that its gangs report.
 Going back deletes nothing, and needs only less time left. It uses the one measure by which the plan that is left is then recorded. With a kinder measure for kept plans, two plans could each have seemed better than the other for ever.
+
+### Nodes that come and go
+
+The first version dropped the fresh plan as soon as the job had gone back, since the old work had overtaken it from the start. That keeps rule 1, but an independent test showed a node in a boot loop keeping a job from ever ending: each minute it went back, and then began one more plan from nothing.
+Now a later plan outlives the return by ten minutes, and each round trip lengthens the wait before the next. These timers only put a deletion off. The test is `FollowingTheCluster.NodesThatComeAndGoCostTheFreshPlanNoneOfItsWork`.
+
+### Backups
+
+I thought that backups needed no change in how they choose between a folder's earlier item of a job and the present one. That was wrong: they counted the sums of all its plans as the present plan's, and an independent test made a last backup keep a stale job in two ways.
+Each plan is now weighed with its own work, and the earlier item stays only if one of its plans outlasts all the present ones. The test is `Merging.EachPlanThatAJobKeepsCountsWithItsOwnWork`.
 
 ### What clients count
 

@@ -289,6 +289,8 @@ inline constexpr Seconds kPatienceForLostNodes{20};
 // If no plan is found it asks again after four times as long, and so on up to this, or as soon as
 // its cluster changes. Disks may have filled, or a search been unlucky.
 inline constexpr Seconds kLongestWaitAfterRefusal{3600};
+// A job that has gone back to a plan for more nodes keeps the one for fewer at least this long.
+inline constexpr Seconds kTimeToTrustNodes{600};
 // A request that fails is repeated after a pause, which doubles up to this.
 inline constexpr Seconds kLongestPauseInAsking{30};
 // A job that has begun makes way for the planning of submissions for at most this long. That covers

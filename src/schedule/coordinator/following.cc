@@ -19,6 +19,16 @@ namespace harrow::schedule {
 
 using Cause = PlanNeed::Cause;
 
+namespace {
+
+// None at first. It grows with each change of plan and back, since a node may come and go for ever.
+Seconds patience_to_go_back(const JobRecord& record) {
+  const std::uint32_t round_trips = std::max(record.submission.value().plans / 2, 1U) - 1;
+  return std::min(kPatienceForLostNodes * (std::exp2(round_trips) - 1), kTimeToTrustNodes);
+}
+
+}  // namespace
+
 void Coordinator::follow_cluster() {
   if (!following_ || loan_revision_ == 0 || has_concluded()) return;
   const Loan& loan = job_.loan;
@@ -33,9 +43,11 @@ void Coordinator::follow_cluster() {
   if (!loan.paused) history.outlook.clear();
   if (!job_.gangs.empty()) history.refused_for = {};
 
+  if (loan.fitting_plans.empty()) fitting_since_ = job_.now;
+
   if (job_.progress.need) return withdraw_if_needless();
   if (job_.stopping_since) return go_on_stopping();
-  if (!loan.fitting_plans.empty()) {
+  if (!loan.fitting_plans.empty() && job_.now - fitting_since_ >= patience_to_go_back(record_)) {
     const double left = std::min(book_.share_left(job_.shape), share_not_computed());
     if (go_back(attempt_with(left).time_left())) return;
   }
@@ -150,7 +162,10 @@ void Coordinator::settle_kept_plans(Snapshot& snapshot) {
   }
   const Attempt present = attempt_with(std::max(unsaved, share_not_computed()));
   std::erase_if(kept, [&](const Attempt& other) {
-    if (!present.has_overtaken(other)) return false;
+    // A later plan is for fewer nodes, and those that have returned may leave again.
+    const bool may_be_needed =
+        other.following.key_offset > key_offset() && job_.now - claimed_at_ < kTimeToTrustNodes;
+    if (may_be_needed || !present.has_overtaken(other)) return false;
     spdlog::info("job {}: it has overtaken its plan for {} nodes, and drops that", job_.id,
                  other.following.planned_for);
     dropping_overtaken(job_.id, other, present, snapshot.dropping);

@@ -171,6 +171,24 @@ TEST(FollowingTheCluster, AndGoesBackToThatWorkIfTheNodesReturn) {
   });
 }
 
+TEST(FollowingTheCluster, NodesThatComeAndGoCostTheFreshPlanNoneOfItsWork) {
+  for_each_scene(10, [](Scene& scene) {
+    scene.strand();
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2; }));
+    const std::uint64_t fresh = scene.seen().following.key_offset;
+    for (int minute = 0; minute < 30 && !scene.seen().end; ++minute) {
+      scene.pass(Seconds{56});
+      const Checker::Job& seen = scene.seen();
+      EXPECT_TRUE(seen.end || seen.following.key_offset == fresh || seen.kept.contains(fresh));
+      scene.bring_back();
+      scene.pass(Seconds{4});
+      scene.lose_all_but(kNodesLeft);
+    }
+    EXPECT_TRUE(scene.seen().end);
+    EXPECT_LE(scene.seen().plans, 6);
+  });
+}
+
 TEST(FollowingTheCluster, WorkThatIsDeletedBeforeItIsOvertakenIsCaught) {
   for_each_scene(1, [](Scene& scene) {
     scene.strand();
