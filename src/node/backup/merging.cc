@@ -109,6 +109,37 @@ bool outlasts(const Worth& earlier, const Worth& now) {
          share_left(earlier) * earlier.shape.work < share_left(now) * now.shape.work;
 }
 
+std::vector<Worth> worths_of(const Item& item, const schedule::TaskSet& done,
+                             const std::map<std::uint64_t, double>& checkpoint_steps) {
+  const Worth present = worth_of(item);
+  const auto record = record_in(item.snapshot);
+  if (present.kind != Worth::Kind::kInputs || !record) return {present};
+  const auto with_work = [&](Worth worth, std::uint64_t key_offset) {
+    worth.sums = schedule::tasks_of_plan(done, key_offset).size();
+    for (const auto& [slot, steps] : checkpoint_steps) {
+      if (job_keys::key_offset_in(slot) == key_offset) worth.checkpoint_steps += steps;
+    }
+    return worth;
+  };
+  std::vector worths{
+      with_work(present, key_offset_of(record->submission.value_or(StoredSubmission{}).following))};
+  const auto progress = record_at<Progress>(item.snapshot, job_keys::progress(record->id));
+  if (!progress) return worths;
+  for (const Attempt& kept : progress->kept) {
+    Worth worth = present;
+    worth.plan = kept.plan.hex();
+    worth.shape = kept.whole_shape();
+    worths.push_back(with_work(worth, kept.following.key_offset));
+  }
+  return worths;
+}
+
+bool outlasts(const std::vector<Worth>& earlier, const std::vector<Worth>& now) {
+  return std::ranges::any_of(earlier, [&](const Worth& one) {
+    return std::ranges::all_of(now, [&](const Worth& other) { return outlasts(one, other); });
+  });
+}
+
 void take_origin(const Snapshot& now, Snapshot& earlier) {
   if (const auto record = record_in(now)) set_origin(earlier, record->origin);
 }

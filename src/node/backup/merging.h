@@ -33,6 +33,14 @@ Worth worth_of(const Item& item);
 // Whether a backup keeps the folder's earlier item of a job, in place of what the cluster has now.
 bool outlasts(const Worth& earlier, const Worth& now);
 
+// One for the job's present plan, and one for each that it keeps, each with its own work.
+// `checkpoint_steps` is by slot.
+std::vector<Worth> worths_of(const Item& item, const schedule::TaskSet& done,
+                             const std::map<std::uint64_t, double>& checkpoint_steps);
+
+// Whether one of the earlier item's plans outlasts all that the job has now.
+bool outlasts(const std::vector<Worth>& earlier, const std::vector<Worth>& now);
+
 // For an earlier item that takes the place of `now`. Only this cluster's origins give the order of
 // the jobs in its backup.
 void take_origin(const archive::Snapshot& now, archive::Snapshot& earlier);

@@ -101,6 +101,33 @@ TEST_F(Merging, OfTwoPlansTheFolderKeepsOneThatIsFurtherAndHasLessLeft) {
   EXPECT_FALSE(outlasts(cheaper, advanced));
 }
 
+TEST_F(Merging, EachPlanThatAJobKeepsCountsWithItsOwnWork) {
+  constexpr std::uint64_t kFresh = job_keys::kKeyOffsetUnit;
+  const Attempt old{.plan = digest(bytes_of("old")), .shape = {.slices = 16, .work = Seconds{100}}};
+  const Attempt fresh{.plan = digest(bytes_of("fresh")),
+                      .shape = {.slices = 64, .work = Seconds{150}},
+                      .following = {.key_offset = kFresh}};
+  const auto with = [&](const Attempt& present, std::vector<Attempt> kept, schedule::TaskSet done) {
+    Item item = item_at(archive::kCreated);
+    JobRecord record{.id = job(), .shape = present.shape};
+    record.submission = {.following = present.following};
+    Progress progress;
+    progress.kept = std::move(kept);
+    item.snapshot.entries[job_keys::record(job())] = encode(record);
+    item.snapshot.entries[job_keys::plan_hash(job())] = present.plan.hex();
+    item.snapshot.entries[job_keys::progress(job())] = encode(progress);
+    return worths_of(item, done, {});
+  };
+  const auto early = with(old, {}, {{{0, 7}}});
+  const auto both = with(fresh, {old}, {{{0, 12}, {kFresh, kFresh + 50}}});
+  const auto just_begun = with(fresh, {old}, {{{0, 12}}});
+  const auto overtaken = with(fresh, {}, {{{kFresh, kFresh + 56}}});
+  EXPECT_FALSE(outlasts(early, just_begun));
+  EXPECT_TRUE(outlasts(just_begun, early));
+  EXPECT_FALSE(outlasts(both, overtaken));
+  EXPECT_TRUE(outlasts(overtaken, both));
+}
+
 TEST_F(Merging, ButFirstOfAllOneThatCanGiveTheAnswer) {
   const Worth in_doubt = with_plan(3, {.unproved = true}, 100, 100);
   const Worth wide = with_plan(2, {.exact = true, .wide = true}, 600, 0);
