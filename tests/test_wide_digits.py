@@ -110,11 +110,19 @@ def beside_a_huge_zero(tensors):
 def test_a_zero_within_its_atol_spoils_no_comparison_of_the_others(tensors):
     z = beside_a_huge_zero(tensors)
     assert 0 < z[0] < z[2] and z[0] != 3 and z[0] == Fraction(11, 4) and z[3] > 10**12
+    assert (math.floor(z[0]), math.ceil(z[0]), math.ceil(-z[0])) == (2, 3, -2)
 
 
 @pytest.mark.xfail(strict=True, reason="a known issue: a job does not say which passed by atol")
 def test_nor_their_estimates():
     assert beside_a_huge_zero(10)[0].error_estimate <= 2e-10
+
+
+@pytest.mark.parametrize("precision", ["double", "wide"])
+def test_the_error_of_a_huge_entry_does_not_round_the_floor_of_a_small_one(precision):
+    rows = np.array([[1e40, 0.1], [2, 0.75], [12, -2e-15]])
+    tensor = harrow.contract([rows, np.ones(2)], ["ij", "j"], precision=precision)
+    assert [math.floor(tensor[k]) for k in (1, 2)] == [2, 12]
 
 
 def test_and_no_worse_than_in_doubles_if_format_9_has_pickled_it():

@@ -26,7 +26,7 @@ An independent test of it found three regressions.
 Now two numbers are equal only if they also agree in as many digits as the largest entry has, or as a double has.
 
 **A zero that passed by its `atol` gave its error to the other problems.** Beside one whose terms were 3e29, `2.75 > 0` was false, and `floor(2.75)` was 3. A job states only the worst error of such problems, and not which they are; as samples, each had had its own.
-The rule above cures the comparisons. And `floor`, `ceil` and `int` no longer move to the nearest whole number for an error of half a unit or more, within which every number has one.
+The rule above cures the comparisons. And `floor` and `ceil` no longer move to the nearest whole number for an error of half a unit or more, within which every number has one.
 The estimates of the others remain too large, as they always were on few tensors, so `round` or a logarithm may raise, and `floor` may still move by less than that error. The cure is a list of those problems in the job's record, for which there was no time.
 Running every batch with an `atol` as samples again would take half the digits from all of them, whereas this needs a zero whose terms are some 1e15 times another problem.
 

@@ -317,6 +317,8 @@ class Numbers:
     def _whole_if_it_may_be(self) -> float | Fraction:
         number, log2_error = self._with_all_digits()
         nearest = round(number)
+        if log2_error >= -1:  # Every number is that near to one, so only its own digits can tell.
+            log2_error = rule.LOG2_TOLERANCE + math.log2(max(abs(nearest), 1))
         return nearest if abs(float(number - nearest)) <= 2 ** min(log2_error, 0) else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
