@@ -25,7 +25,11 @@ The executor's tests did read captures late, but their spills were over before t
 3. Until the cluster's format is 10, members put off a save within a phase that sends 48 bits, since a member of format 9 could still damage it. A rolling upgrade asks for many such saves.
 
 A damaged checkpoint that format 9 has stored or backed up cannot be mended. Its pieces have lost bits, and the inputs of those blocks were used up. It is found as before, when it is read. After two tries the job goes on from an earlier checkpoint, or from its start, and its answer is right.
-A running job replaces it at its next save, so a backup that is taken after the upgrade is sound.
+A running job replaces it at its next save.
+
+The first version of this entry said that any later backup was therefore sound. An independent test of the fix showed otherwise. A job was restored from such a backup, began again, and saved. A backup to the same folder then kept the damaged checkpoint, since that was further and its files were sound, and the next cluster began again too.
+A job now remembers which checkpoints its gangs found unreadable, by their task and position, since a restore changes their ids. A backup drops its copies of those. One that the cluster has merely lost is still kept.
+Checking the records within the backup was the other option. It needs the job's plan and a member's layout on every node that writes the folder, to learn what a gang has already found.
 
 ## Tests
 
@@ -34,6 +38,7 @@ A running job replaces it at its next save, so a backup that is taken after the 
 | `Stages.AGangThatSends48BitsLeavesACaptureAsItWasWhileItsReaderIsHeldUp` | "the capture of rank 0 fails a checksum before byte 45072" |
 | `Pool.LetsNobodyWriteWhatIsPinned` | The bytes change under the reader. |
 | `CaptureImageTest.ASectionIsNotSavedIfAPieceHasChangedBehindThePoolsBack` | Both sections are saved. |
+| `Carrying.ACheckpointThatGangsCouldNotReadDisplacesNoSoundOne` | The folder keeps the damaged one. |
 | `MemberSupervisor.BesideFormat9OnlyASaveWithinAPhaseThatSends48BitsIsPutOff` | |
 
 Every test of the executor that takes checkpoints now holds their spills up, and so fails if any operation writes to a pinned piece. That covers the stages of phases, multiplies and backward phases, and sectors, parts, guards and environments. It found no second case.

@@ -184,6 +184,7 @@ struct Failure {
   std::string missing_input;   // With kInput: the key of its record.
   bool miscalculated = false;  // With kOwn: its work failed an audit.
   bool outdated_plan = false;  // With kOwn: see migration/older_plans.h.
+  bool unreadable = false;     // With kCheckpoint: its bytes came, and are not those captured.
 };
 
 // How long a link took for a test's bytes, or would have at its pace. See link_test.h.

@@ -44,8 +44,8 @@ class GangWork {
   void run() {
     try {
       form_and_work();
-    } catch (const CheckpointDamaged& error) {
-      throw CheckpointLost("{}", error.what());
+    } catch (const CheckpointDamaged&) {
+      throw;
     } catch (const Corrupt& error) {
       // This is of the node's own disk. A damaged copy is fetched anew by the next gang.
       if (!files_.verify_copies()) throw GangBroken("{}", error.what());
@@ -248,6 +248,8 @@ Failure current_failure() {
   } catch (const GangBroken& error) {
     if (error.damaged) return {Kind::kGangBroken, error.what(), {error.peer.value()}};
     return {Kind::kGangBroken, error.what()};
+  } catch (const CheckpointDamaged& error) {
+    return {.kind = Kind::kCheckpoint, .message = error.what(), .unreadable = true};
   } catch (const CheckpointLost& error) {
     return {Kind::kCheckpoint, error.what()};
   } catch (const HoldersAway& error) {

@@ -272,6 +272,9 @@ struct Progress {
   std::optional<PlanNeed> need;  // While there is one, `trouble` says why it is not yet met.
   FollowingHistory following;
   std::vector<Attempt> kept;  // Its other plans, whose work the present one has not overtaken.
+  // The marks of checkpoints whose records failed their own checksums: see coordinator/claim.h. A
+  // backup must not take its copy of one for work that the cluster has lost.
+  std::set<std::uint64_t> unreadable;
 
   // What clients see, if so many of the present plan's are done.
   std::uint64_t slices_shown(const JobShape& shape, std::uint64_t slices) const;

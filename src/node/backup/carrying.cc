@@ -69,11 +69,16 @@ bool is_sound(const Folder& folder, const Item& item, const Verifier& are_sound)
   return false;
 }
 
-Item without_damaged_records(const Folder& folder, Item item) {
+// A checkpoint that format 9 damaged as it took it has sound files. Only a gang that reads it can
+// tell, and its job remembers that.
+Item without_damaged_work(const Folder& folder, Item item, const Item& now) {
+  const std::optional<JobId> job = now.job();
+  const auto progress =
+      job ? archive::record_at<Progress>(now.snapshot, job_keys::progress(*job)) : std::nullopt;
   std::erase_if(item.work, [&](const Piece& piece) {
     try {
-      folder.read<Work>(piece);
-      return false;
+      const auto saved = folder.read<Work>(piece).checkpoint;
+      return saved && progress && progress->unreadable.contains(schedule::mark_of(*saved));
     } catch (const Damaged&) {
       return true;
     }
@@ -84,7 +89,7 @@ Item without_damaged_records(const Folder& folder, Item item) {
 }  // namespace
 
 bool carry_over(const Folder& folder, const Item& earlier, Item& now, const Verifier& are_sound) {
-  Item former = without_damaged_records(folder, earlier);
+  Item former = without_damaged_work(folder, earlier, now);
   const Reach before = reach_of(folder, former);
   Reach after = reach_of(folder, now);
   if (outlasts(worth_with(before, former), worth_with(after, now)) &&

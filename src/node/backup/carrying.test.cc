@@ -56,6 +56,15 @@ TEST_F(Carrying, TwoOldCheckpointsOfATaskDoNotOutweighAFreshOne) {
   EXPECT_EQ(after_carrying(earlier, item_with(0, {{0, 60}})), (Steps{{0, 60}}));
 }
 
+TEST_F(Carrying, ACheckpointThatGangsCouldNotReadDisplacesNoSoundOne) {
+  Item now = item_with(0, {{0, 10}, {1, 10}});
+  const schedule::Manifest damaged{.id = {.number = 7}, .position = {.operation = 50}};
+  now.snapshot.entries[job_keys::progress(job_)] =
+      encode(Progress{.unreadable = {schedule::mark_of(damaged)}});
+  EXPECT_EQ(after_carrying(item_with(0, {{0, 50}}), now), (Steps{{0, 10}, {1, 10}}));
+  EXPECT_EQ(after_carrying(item_with(0, {{0, 50}, {1, 15}}), now), (Steps{{0, 10}, {1, 15}}));
+}
+
 TEST_F(Carrying, NoCheckpointGoesToAnotherPlanOrRun) {
   Item of_plan = item_with(0, {{1, 9}}), of_run = of_plan;
   of_plan.snapshot.entries[job_keys::plan_hash(job_)] = "other";

@@ -23,6 +23,11 @@ inline std::uint64_t slot_at(std::uint64_t place) {
   return place & ~((kPlacesOfASlot - 1) * kPlaceStride);
 }
 
+// Tells a checkpoint by where it was taken, since a restore gives it another id.
+inline Checksum mark_of(const Manifest& manifest) {
+  return checksum(bytes_of(encode(std::pair(slot_at(manifest.slot), manifest.position))));
+}
+
 using Manifests = std::map<std::uint64_t, Manifest>;
 
 struct Claim {

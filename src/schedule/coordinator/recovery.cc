@@ -32,6 +32,10 @@ bool could_not_read(const Finding& finding) {
   return finding.cause == kHoldersAway || finding.cause == kRestore || finding.cause == kSum;
 }
 
+bool found_it_unreadable(const GangMember& member) {
+  return member.failure && member.failure->unreadable;
+}
+
 }  // namespace
 
 void Coordinator::on_unreachable(const Message& message, SendFailure failure, Seconds now) {
@@ -123,7 +127,12 @@ void Coordinator::close_inquiry(Epoch epoch) {
     ++job_.progress.recoveries;
   }
   const Remedy remedy = job_.faults.respond_to(finding, gang, job_.gangs.size(), job_.now);
-  if (remedy == Remedy::kGiveUpCheckpoint) saved_.give_up_checkpoint(*gang.assignment.resume_from);
+  if (remedy == Remedy::kGiveUpCheckpoint) {
+    const Manifest& given_up = *gang.assignment.resume_from;
+    if (std::ranges::any_of(gang.members, found_it_unreadable))
+      job_.progress.unreadable.insert(mark_of(given_up));
+    saved_.give_up_checkpoint(given_up);
+  }
   if (could_not_read(finding)) saved_.absent().note_failed_read(gang.formed_at);
   if (remedy == Remedy::kSetCheckpointAside)
     saved_.set_checkpoint_aside(*gang.assignment.resume_from);
