@@ -4,7 +4,7 @@ import contextlib
 
 import numpy as np
 import pytest
-from scipy.linalg import expm
+from scipy.linalg import block_diag, expm
 
 import harrow
 
@@ -18,6 +18,15 @@ def passed(result):
         with contextlib.suppress(harrow.Inexact):
             found[place] = result[place].value
     return found
+
+
+def exactly_similar_to(matrix, seed):
+    random, matrix = np.random.default_rng(seed), matrix.copy()
+    for _ in range(3):
+        i, j = random.choice(len(matrix), 2, replace=False)
+        matrix[i] += matrix[j]
+        matrix[:, j] -= matrix[:, i]
+    return matrix
 
 
 def hard_squares(width, activity, is_ring=True):
@@ -40,6 +49,35 @@ def test_no_eigenvalue_passes_at_a_place_that_a_split_jordan_block_has_shifted(
     for k in (2, 4, 6):
         found = passed(hard_squares(width, -1).eigenvalues(k, tolerance=tolerance))
         assert all(abs(value - exact[place]) <= tolerance for place, value in found.items())
+
+
+@pytest.mark.parametrize(
+    "options", [{"atol": 1e-4}, {"atol": 1e-4, "vectors": True}, {"tolerance": 1e-2}]
+)
+@pytest.mark.parametrize(
+    ("exact", "couplings"),
+    [
+        ([1, 1, 1j, -1j, 0.25], [1, 0, 0, 0]),
+        ([1, 1, -1, 0.25], [2**-20, 0, 0]),
+        ([1j, 1j, -1j, 0.25], [1, 0, 0]),
+        ([1024, 1, 1, 1, 1j, 0.25], [0, 2**-4, 2**-4, 0, 0]),
+        ([64, 1j, -1, -1, -1, 0.25], [0, 0, 1, 1, 0]),
+        ([1024, 1, 1, 1, -1, 0.25], [0, 1, 0, 0, 0]),
+    ],
+)
+def test_a_wide_tie_lets_no_eigenvalue_pass_at_a_place_of_a_jordan_block(exact, couplings, options):
+    for seed in range(60):
+        matrix = exactly_similar_to(np.diag(exact) + np.diag(couplings, 1), seed)
+        found = passed(of_matrix(matrix, len(exact) - 1 - seed % 3, **options))
+        assert all(abs(value - exact[place]) <= 1e-2 for place, value in found.items())
+
+
+def test_a_member_of_one_of_two_equal_jordan_blocks_is_not_taken_for_sound():
+    block = np.kron(np.eye(2), [[0, 1], [-1, 0]]) + 8 * np.eye(4, k=2)
+    for seed in range(200):
+        matrix = exactly_similar_to(block_diag(block, block, 0.75 * block, 0.25), seed)
+        found = passed(of_matrix(matrix, 2, atol=0.1, vectors=True))
+        assert all(abs(value - 1j) <= 0.1 for value in found.values())
 
 
 def test_a_small_eigenvalue_does_not_pass_behind_the_spread_of_a_zero():
@@ -154,11 +192,19 @@ def test_a_sensitive_eigenvalue_that_a_restart_has_discarded_is_not_overlooked(s
     assert not passed(of_matrix(matrix, 1, krylov_vectors=vectors, most_products=150))
 
 
-def test_the_leading_eigenvalue_of_a_slow_exclusion_process_passes_by_default():
-    width, hop = 14, np.eye(4)
-    hop[1:3, 2] = 0.1, 0.9
+def exclusion_process(width, rate):
+    hop = np.eye(4)
+    hop[1:3, 2] = rate, 1 - rate
     before, middle, after = ([(side, k) for k in range(width)] for side in "abc")
     inputs = [(*middle[k : k + 2], *before[k : k + 2]) for k in range(0, width, 2)]
     inputs += [(after[k - 1], after[k], middle[k - 1], middle[k]) for k in range(0, width, 2)]
-    row = harrow.transfer([hop.reshape(2, 2, 2, 2)] * width, inputs, before, after)
-    assert np.allclose(row.eigenvalues(1).value, 1, 0, 1e-10)
+    return harrow.transfer([hop.reshape(2, 2, 2, 2)] * width, inputs, before, after)
+
+
+def test_the_leading_eigenvalue_of_a_slow_exclusion_process_passes_by_default():
+    assert np.allclose(exclusion_process(14, 0.1).eigenvalues(1).value, 1, 0, 1e-10)
+
+
+@pytest.mark.xfail(strict=True, raises=harrow.Inexact, reason="see docs/known-issues.md")
+def test_so_does_that_of_a_wider_one():
+    assert np.allclose(exclusion_process(16, 0.1).eigenvalues(1).value, 1, 0, 1e-10)

@@ -32,3 +32,4 @@ A hopeless search of middling size takes up to four times as long to raise.
 ## What is left
 
 Slower or wider rows still need `most_products` or `krylov_vectors`. The alarm names those, but cannot say that they are the cause: a run hands the verdict only a value and its noise, and format 9's client knows only two causes.
+`test_so_does_that_of_a_wider_one` is a strict expected failure. Its row still raises with twice the default products, so it does not depend on roundings.

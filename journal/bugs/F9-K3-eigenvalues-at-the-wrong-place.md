@@ -26,6 +26,21 @@ Tests: `src/execute/krylov/places.test.cc` and `tests/test_eigenvalue_places.py`
 Two more Schur forms of the small matrix for each run. 1,360 searches took 137 s, and 140 s before, in 2,973 runs against 2,995.
 Eigenvalues that share their modulus with a defective one now all raise. So does a pair like λ and −λ below about 10^-4 of the row's norm, unless `tolerance` or `atol` widens the tie.
 
+## The first fix was incomplete
+
+An independent test of that fix found a row with exactly 1, 1 (a Jordan block), i, -i and 1/4, whose `eigenvalues(2, atol=1e-4)[1]` was i, in 10 of 70 bases.
+Its suggested cause was right, and is the first below. Random defective rows with exactly known spectra then showed three more. In those a block had no width, so that only its discs, which are too small, stood for it.
+
+| cause | cure |
+|---|---|
+| A shake is scaled back to first order, but a block moves as a root of it. So i surely preceded 1 - 1e-8. Only the doubt between 1 + 1e-8 and i had covered that, and a wide tie removes it. | The disc of each member of a cluster reaches the cluster's head (`places.cc`). |
+| A block's first-order reach took in a far larger eigenvalue, beside which its coupling looked small. | Each smaller cluster within that reach is tried too (`clusters.cc`). |
+| The Ritz value nearest to a block's member was a sound copy, and lent it a condition number of 1. | The distance to that Ritz value counts as a move. |
+| Of two equal blocks a start shows only one, so a locked member of the other looked sound. | A value's neighbours are tried if a shake could move one of them onto it. |
+
+Tests: `test_a_wide_tie_lets_no_eigenvalue_pass_at_a_place_of_a_jordan_block` and `test_a_member_of_one_of_two_equal_jordan_blocks_is_not_taken_for_sound`.
+It costs no new alarm in 96 physical rows. A search for 32 copies of one eigenvalue takes 0.4 s longer than in format 9.
+
 ## A lead that was ruled out, by reading
 
 LAPACK's `dtrsen` gives INFO = 1 if two blocks are too close to swap, and `Schur::bring_forward` goes on. It may: the form is still a Schur form, with its eigenvalues listed anew, so its leading vectors span an invariant subspace, only of other eigenvalues.

@@ -40,3 +40,22 @@ Each had eight calls, with k from 1 to 12, tolerances from 1e-12 to 1e-2, an `at
 
 The reference is itself unsure where Jordan blocks tie, so the 45 are a rough count. All of them, and nearly all new alarms, are of hard squares at activity -1.
 The other new alarms are five zeros of hard hexagons behind two that fail, and vectors ([K4](../bugs/F9-K4-each-output-has-its-own-goal.md)).
+
+## Defective rows with a wide tie
+
+The first trials missed [four ways](../bugs/F9-K3-eigenvalues-at-the-wrong-place.md#the-first-fix-was-incomplete) in which a block still shifted others, since a dense reference cannot rank such rows.
+The second used exact integer similarities of Jordan forms: blocks of 2 to 6 at 1, -1, i and -i, couplings from 2^-30 to 8, real and complex, with up to 60 other eigenvalues, k up to 7, an `atol` and a tolerance up to 0.1, vectors and small bases.
+
+| rule | entries that passed wrongly |
+|---|---|
+| the first fix | 54, in 1,180 rows |
+| members' discs reach their head | 4, in 2,940 rows |
+| and smaller clusters, and the distance between two forms | 0, in 7,280 rows; but 8 in 1,278 rows with equal blocks |
+| and neighbours that a shake could move onto the value | 0, in 3,155 rows with equal blocks and 3,317 others |
+
+To give every Ritz value a width that counts upward too was rejected, untried: a crowd's width can be a third of its modulus, and would fail a sound leading eigenvalue above it.
+A head widens only what follows it, so only values between a cluster's members get new doubt. In 1,134 rows whose blocks had other moduli, 2,086 entries passed rightly, against 2,091 before.
+
+In 5 of 9,000 such rows, moduli that were 6e-5 apart came in the order of equal ones, at an `atol` of 0.01 or more. That is the tie which the manual permits.
+
+96 physical rows of up to 128 states had seven calls each, four of them with an `atol`. Before and after, the same 3,753 entries passed, each with the modulus that `numpy.linalg.eigvals` has at its place, and the same 183 raised.

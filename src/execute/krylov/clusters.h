@@ -14,6 +14,7 @@ namespace harrow::krylov {
 
 struct Resolution {
   double error = 0;      // How far the projection may be from that of the true matrix.
+  double shake = 0;      // How far roundings alone may have moved it.
   double tie = 0;        // A smaller distance or coupling does not matter.
   double tolerance = 0;  // Runs that differ by less may pass.
 };

@@ -32,6 +32,17 @@ bool surely_precedes(const Disc& first, const Disc& second, const Ties& ties) {
   return least_lead >= -2 * tie && leads_among_equals(first.value, second.value, blur, tie);
 }
 
+// Errors leave the head of a cluster too far ahead, and so its other members too far behind. Their
+// own radii do not show that: a shake is scaled back to first order, but a Jordan block moves as a
+// root of it. So each member's disc must reach the head.
+void widen_members(const Disc& head, std::span<Disc> later) {
+  for (Disc& disc : later) {
+    // The width is of another Schur form, whose roundings may have split the block less.
+    const double distance = std::abs(disc.value - head.value);
+    if (distance <= 2 * head.width) disc.radius = std::max(disc.radius, distance);
+  }
+}
+
 }  // namespace
 
 Places ranked(std::span<const Complex> values, std::uint32_t favoured, const Tie& tie,
@@ -65,15 +76,17 @@ Places ranked(std::span<const Complex> values, std::uint32_t favoured, const Tie
 // whose members may come in any order.
 std::vector<double> doubts_of_places(std::span<const Disc> discs, std::size_t count,
                                      const Ties& ties) {
+  std::vector<Disc> rivals(discs.begin(), discs.end());
   std::vector<double> doubts(count);
   for (std::size_t begin = 0, end = 1; begin < count; begin = end++) {
     std::vector<bool> is_rival(discs.size());
     for (std::size_t first = begin; first < end; ++first) {
       for (std::size_t second = first + 1; second < discs.size(); ++second) {
-        if (surely_precedes(discs[first], discs[second], ties)) continue;
+        if (surely_precedes(discs[first], rivals[second], ties)) continue;
         is_rival[begin] = is_rival[second] = true;
         end = std::max(end, std::min(second + 1, count));
       }
+      widen_members(discs[first], std::span(rivals).subspan(first + 1));
     }
     if (!is_rival[begin]) continue;
     for (std::size_t rival = begin; rival < discs.size(); ++rival) {

@@ -43,6 +43,14 @@ TEST(Places, ADiscThatReachesAcrossOthersUnsettlesJustThose) {
   EXPECT_EQ(are_sure(apart, 4), (std::vector{true, true, true, true}));
 }
 
+TEST(Places, AWideTieDoesNotLetAValuePassBetweenTheMembersOfACluster) {
+  const Ties ties{tie, [](double) { return 1e-6; }, [](double) { return -1; }};
+  // One block is split across the circle, and the other along it.
+  EXPECT_GT(doubts_of_places({{{1 + 1e-8, 0, 2e-8}, {kI}, {1 - 1e-8}}}, 2, ties)[1], 1);
+  EXPECT_GT(doubts_of_places({{{kI + 1e-8, 0, 2e-8}, {-kI}, {kI - 1e-8}}}, 2, ties)[1], 1);
+  EXPECT_EQ(doubts_of_places({{{1 + 1e-8, 0, 2e-8}, {1 - 1e-8, 0, 2e-8}, {kI}}}, 3, ties)[2], 0);
+}
+
 TEST(Places, ATieIsSureOnlyIfTheDiscsAreNarrower) {
   EXPECT_EQ(are_sure({{1.0, 1e-13}, {-1.0, 1e-13}}, 1), std::vector{true});
   EXPECT_EQ(are_sure({{1.0, 1e-11}, {-1.0, 1e-11}}, 1), std::vector{false});

@@ -322,6 +322,7 @@ std::vector<double> Search::doubts(const Goal& goal, double atol, const Dither& 
     const double allowed = std::max(goal.tolerance * modulus, atol);
     disc.width = width_of_cluster(form, disc.value,
                                   {.error = residual_at(modulus, goal, scale),
+                                   .shake = kPlacesOfShake * 0x1p-53 * scale,
                                    .tie = tie_at(modulus, goal, scale),
                                    .tolerance = std::min(allowed, kLoosestTolerance * modulus)});
   }
