@@ -146,6 +146,21 @@ def test_a_python_client_of_format_8_is_told_to_upgrade(cluster, tmp_path):
     assert submit("Harrow-Request-Id").is_success
 
 
+@pytest.mark.instant_and_queued
+@pytest.mark.parametrize("names", [(), ("Harrow-Request-Id", "Harrow-Call", "Idempotency-Key")])
+@pytest.mark.parametrize("spelt", [str, str.lower])
+def test_a_users_own_submission_over_http_goes_wide(cluster, client, tmp_path, names, spelt):
+    with open(tmp_path / "network.npz", "wb") as file:
+        as_network([one[2] for one in calls.LOSSY], calls.RING, ()).write(file)
+    body = (tmp_path / "network.npz").read_bytes()
+    headers = {name: uuid.uuid4().hex for name in names}
+    headers |= {"Harrow-SHA256": hashlib.sha256(body).hexdigest()}
+    headers = {spelt(name): value for name, value in headers.items()}
+    headers |= {"Authorization": f"Bearer {cluster.token}"}
+    reply = request(cluster, "POST", "/v1/jobs", content=body, headers=headers).raise_for_status()
+    assert client.job(reply.json()["id"]).result(PATIENCE_SECONDS).precision == "wide"
+
+
 def test_a_wide_result_counts_as_fetched_only_with_its_low_parts(tmp_path):
     with harrow.LocalCluster(memory="64MiB") as cluster:
         rounded, whole = (

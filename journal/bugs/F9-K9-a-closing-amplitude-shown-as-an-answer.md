@@ -38,3 +38,10 @@ Every request now has the agent `harrow-python/10`, so the next release can tell
 ## Cost
 
 Users of the older clients must upgrade.
+
+## What an independent test of the fix found
+
+A user's own httpx program was refused as too old, if it sent the three documented headers. The old client spells one of them in lower case and two with capitals, so a node now asks for just that mixture.
+Behind a proxy that respells headers that client is no longer recognised, and its jobs may go wide as anybody's do.
+
+The fix had also deleted the only test that a plain submission goes wide, and that a job with `may_hide_rounding` does not. Those are now `test_a_users_own_submission_over_http_goes_wide` and `Precision.AJobThatMayHideRoundingStaysInDoubles`.

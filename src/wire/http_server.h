@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <stop_token>
+#include <vector>
 
 #include "base/checksum.h"
 #include "base/file.h"
@@ -35,8 +36,9 @@ struct HttpRequest {
   // The route's {names}, and the query's parameters, percent-decoded. They are untrusted.
   std::map<std::string, std::string, std::less<>> parameters;
   HttpHeaders headers;
-  Caller caller;                        // With Access::kUser.
-  std::optional<Bytes> content_length;  // Empty for a chunked body.
+  std::vector<std::string> spellings{};  // Of the headers' names, as they were sent.
+  Caller caller;                         // With Access::kUser.
+  std::optional<Bytes> content_length;   // Empty for a chunked body.
   std::string body;
   // Holds the body instead, on a route with `open_upload`. Not synced. Its path is removed with
   // the last copy of this pointer, so rename it to keep it.

@@ -55,11 +55,14 @@ HttpRequest question_in(const HttpRequest& request) {
 }
 
 // Those of format 8 and before do not mark the tensors that they have rounded, and misread newer
-// results. They submit with all these headers, and leave their library's name as the agent.
+// results. They leave their library's name as the agent, as a user's program may. But their mixture
+// of spellings is their own.
 void refuse_older_python_client(const HttpRequest& request) {
-  const auto is_given = [&](const char* name) { return !header_or_empty(request, name).empty(); };
+  const auto is_given = [&](const char* name) {
+    return std::ranges::count(request.spellings, name) > 0;
+  };
   if (header_or_empty(request, "user-agent").starts_with("python-httpx/") &&
-      std::ranges::all_of(std::array{"harrow-request-id", "harrow-call", "harrow-sha256"},
+      std::ranges::all_of(std::array{"harrow-request-id", "Harrow-Call", "Harrow-SHA256"},
                           is_given)) {
     throw Refused(
         "this Python client is too old for the cluster, which has release {}; upgrade the package "

@@ -127,6 +127,7 @@ HttpRequest RequestParser::take_head() {
   if (question != target.npos) parse_query(std::string(target.substr(question + 1)), request);
   for (const auto& field : head) {
     request.headers[boost::to_lower_copy(std::string(field.name_string()))] = field.value();
+    request.spellings.emplace_back(field.name_string());
     if (request.headers.size() > kMaxHeaders) {
       throw HttpError(431, "the request has more than {} headers", kMaxHeaders);
     }
