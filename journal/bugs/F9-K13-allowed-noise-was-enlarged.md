@@ -58,3 +58,20 @@ A user who wants that alarm gets it by making the entries problems.
 ## Test
 
 `tests/test_allowed_noise.py`, whose two expected failures show what remains, and `test_a_list_of_batches_gives_no_product_that_enlarges_their_zeros`.
+
+## A false alarm that the further check brought
+
+An independent test found that with `precision="double"` the Fourier transform of a cosine raised, in 29 of 48 tries on 64 to 1,000 sites. The user's rounded phases leave up to five true digits in each zero, and only Harrow's own rounded gates were exempt.
+
+A problem now counts as no zero only if it has over three digits, and its noise is below 2^-63 of the largest problem, which means that its terms are far smaller than the others'.
+
+| rule | spectra that raise, of 16 | the same under a filter of 1e-6, of 8 | small problems that pass, of 24 |
+|---|---|---|---|
+| No further check, as in format 9 | 0 | 0 | 17 |
+| Any digits beyond luck | 13 | 7 | 0 |
+| Only by its digits (2^-9) | 11 | 4 | 0 |
+| Only by its noise | 0 | 6 | 0 |
+| Both | 0 | 4 | 0 |
+
+**What is left:** a zero with four digits, which a weight in the network has made far smaller still, raises. It gives the same runs as the small problem that must raise. An `atol` lets it pass.
+And a problem between 1e-16 and 1e-13 of the largest, whose terms are of the ordinary size, passes with up to five digits, as in format 9. See `tests/test_rounded_zeros.py`.

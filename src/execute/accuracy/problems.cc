@@ -37,6 +37,12 @@ bool is_beyond_luck(std::uint64_t problems, double least_ratio, std::size_t chec
   return 0.5 * static_cast<double>(problems) * std::pow(least_ratio, checks) < kChanceOfLuckyZeros;
 }
 
+// Whether a problem's digits may be more than what rounded entries leave in a zero. It has that
+// `share` of the largest, and its checks differ from it by `ratio` of itself.
+bool is_beyond_rounded_entries(double ratio, double share) {
+  return ratio < kLeastNoiseOfRoundedZero && ratio * share < kLeastNoiseOfOrdinaryTerms;
+}
+
 std::optional<NextRun> next_perturbed_run(const Checks& checks, const Evidence& evidence) {
   if (std::ranges::count(checks.runs, Rounding::kShifted) > 0) return std::nullopt;
   for (std::uint32_t run = 0; run < checks.runs.size(); ++run) {
@@ -183,8 +189,11 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
       const double above = std::exp2(static_cast<double>(own.log2_largest) + 1);
       found.largest_unlisted = std::max(found.largest_unlisted.value_or(0), above);
     }
-    if (!evidence.distances.empty())
-      least_ratio = std::min(least_ratio, evidence.distances.front() / evidence.largest);
+    if (!evidence.distances.empty()) {
+      const double ratio = evidence.distances.front() / evidence.largest;
+      if (is_beyond_rounded_entries(ratio, power(own.log2_largest) / of_whole.largest))
+        least_ratio = std::min(least_ratio, ratio);
+    }
     log2_largest_inexact = std::max<double>(log2_largest_inexact, own.log2_largest);
     found.cause = std::max(found.cause, accuracy.inexactness);
     found.error_of_inexact = std::max(found.error_of_inexact, accuracy.error_estimate);

@@ -61,6 +61,11 @@ inline constexpr std::size_t kRunsToOverruleEstimate = 6;
 
 // The chance that a batch's zeros seem to have digits, since their checks agree with them by luck.
 inline constexpr double kChanceOfLuckyZeros = 0x1p-13;
+// Rounded entries leave up to three digits in a zero. Where its terms are like those of the largest
+// problem, they may leave five, as the phases of a long Fourier transform do. The second is that
+// zero's noise over the largest problem.
+inline constexpr double kLeastNoiseOfRoundedZero = 0x1p-10;
+inline constexpr double kLeastNoiseOfOrdinaryTerms = 0x1p-63;
 
 // A job's record names so many of its inexact problems. If there are more, clients doubt all that
 // follow the last one named.
