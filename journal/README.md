@@ -81,6 +81,10 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | **[Checked by default](decisions/checked-by-default.md)** | Bound every error by a proof, or measure it by further runs, with a margin that narrows as they agree. |
 | [Cheaper checks](decisions/cheaper-checks.md) | Remove the waste from checks, and find a node that miscalculates by audits. |
 | [One arithmetic for results](decisions/one-arithmetic.md) | Each entry carries its own error, and one rule judges it where numbers leave. A result keeps its error as a tensor. |
+| [What a result claims](decisions/what-a-result-claims.md) | The engine says whether a result is exact, and whether anything could cancel or underflow. |
+| [A gauge for every kind](decisions/a-gauge-for-every-kind.md) | Sweeps, environments and the mirror get the check's gauge too. |
+| [Repeated gates](decisions/rounding-of-repeated-gates.md) | Each copy of a computed gate is rounded at random, so that the check sees it. |
+| [Sure places](decisions/sure-places.md) | An eigenvalue's rank passes only if it is the same wherever in their discs the eigenvalues lie. |
 | [One span for both factors](decisions/one-span.md) | A check takes care only where a column and its rows together span over 2^36. |
 | [Quick checks](decisions/quick-checks.md) | Change the basis of each sum a little, so that no term is tiny. One contrived network passed it, and lifted sums replaced it. |
 | [Lifted sums](decisions/lifted-sums.md) | Two multiply-adds a term keep every small term, with no floor of noise. |
@@ -105,6 +109,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Bulk data and control](decisions/bulk-and-control.md) | A sender keeps 50 ms of its measured rate in flight, so that reports and votes never wait behind tensors. |
 | **[Checkpoint redundancy](decisions/checkpoint-redundancy.md)** | Reed-Solomon, up to 6+2: it stores 1.34 times the bytes, where copies store 3 times. |
 | [Checkpoints at the speed of the hardware](decisions/checkpoint-speed.md) | Send them from pinned memory while the gang computes, in sections, and spill only if the pool needs the room. |
+| [Captures cannot be written](decisions/captures-cannot-be-written.md) | The pool hands out no writable memory that a save is reading, and a capture is verified as it is read. |
 | [Checkpoints that fit](decisions/checkpoints-that-fit.md) | Keep the narrow places, then add nodes, then warn. A gang writes nothing unless all have room. |
 | [Stretches without a checkpoint](decisions/unsaved-stretches.md) | Saving goes before computing, and an overdue checkpoint does not wait for a marked place. |
 | [HTTP in 64 MiB](decisions/http-server.md) | Handlers run in three lanes of threads, and a waiting connection has no buffer. |
@@ -132,6 +137,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Collecting on records](decisions/collecting-on-records.md) | A file goes only if the ledger says that its job ended, was deleted or was abandoned. That replaced four guards. |
 | [A change of plan](decisions/replanning.md) | The upload is the job. A job that needs another plan waits in the queue of submissions, and one transaction replaces its plan. |
 | [Following the cluster](decisions/following-the-cluster.md) | How one plan reads another's checkpoint, and when a job asks for that. |
+| [Saved work is never thrown away](decisions/keeping-saved-work.md) | No timer deletes work. A job keeps its old plan beside a fresh one, until that has overtaken it. |
+| [Saves that advance](decisions/saves-that-advance.md) | A gang that is saving is stopped only for a struck job that would miss its 60 s. |
 | [Racks](decisions/racks.md) | Voters, copies and shards each survive two losses, so one rule puts at most two in a rack. |
 | **[Exactly-once commits](decisions/exactly-once.md)** | Each range's sum has a key of its own, which one coordinator writes under four conditions. |
 | **[Scheduling](decisions/scheduling.md)** | One allocator lends nodes through the ledger, least work first, and each job has a coordinator. |
@@ -158,6 +165,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | | what was decided |
 |---|---|
 | [The Python client](decisions/python-client.md) | Simplify a circuit before fixing its bits, so that all its amplitudes share one plan. |
+| [What a name gives](decisions/what-a-name-gives.md) | A job that restores some problems is a part, and its name is refused with advice. |
 | [Samples](decisions/samples.md) | One plan for many sets of values. Tiny ones share a vector's lanes, with a check of their own, and a task judges its own samples. |
 | [Inputs in parts](decisions/inputs-in-parts.md) | Real leaves are stored as real, and a member reads only its part from the holders. |
 | [Results and many amplitudes](decisions/results-and-amplitudes.md) | Arithmetic on results carries an absolute error. Many bitstrings are one more index, kept out of the circuit's depth. |
@@ -864,14 +872,14 @@ N marks one that was found while the others were being fixed, and F one that was
 | [Z62](bugs/Z62-leaderless-member-spoils-joins.md) | A hung member without a leader spoiled every join |
 | [Z70](bugs/Z70-an-open-network-file-was-empty.md) | A network's file was empty while it was open |
 | [Z71](bugs/Z71-weights-that-peak-at-different-values.md) | Weights that peak at different values had a steep one halved |
-| [Z80](bugs/Z80-full-disk-within-a-long-operation.md) | One full disk stops the checkpoints within a long operation (open) |
+| [Z80](bugs/Z80-full-disk-within-a-long-operation.md) | One full disk stops the checkpoints within a long operation |
 | [Z90](bugs/Z90-the-address-build-did-not-compile.md) | `make sanitize` did not compile |
 | [Z91](bugs/Z91-a-failure-that-could-not-be-printed-aborted.md) | A command aborted if it could not print its failure |
 | [Z92](bugs/Z92-members-freed-twice-at-an-exception.md) | Eight more initializers could free a member twice |
 | [Z100](bugs/Z100-a-pause-without-a-figure.md) | A pause gave no figure |
-| [Z101](bugs/Z101-a-fresh-checkpoint-failed-its-checksum.md) | A fresh checkpoint failed its checksum (open) |
+| [Z101](bugs/Z101-a-fresh-checkpoint-failed-its-checksum.md) | A fresh checkpoint failed its checksum |
 | [Z102](bugs/Z102-half-a-mebibyte-over-the-cap.md) | A node went half a MiB over its cap (open) |
-| [Z103](bugs/Z103-preempted-during-a-notice.md) | A gang was stopped unsaved during a notice (open) |
+| [Z103](bugs/Z103-preempted-during-a-notice.md) | A gang was stopped unsaved during a notice |
 | [N1860](bugs/N1860-a-forwarded-copy-could-revive-a-job.md) | A copy that a node had forwarded could bring a deleted job back |
 | [N1880](bugs/N1880-a-slurm-job-succeeded-without-its-backup.md) | A Slurm job exited with 0, though it had made no backup |
 | [N1881](bugs/N1881-the-slurm-script-idled-without-tasks.md) | The Slurm script idled after all its tasks were killed |
