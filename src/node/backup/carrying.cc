@@ -40,11 +40,10 @@ Reach reach_of(const Folder& folder, const Item& item) {
   return reach;
 }
 
-Worth worth_with(const Reach& reach, const Item& item) {
-  Worth worth = worth_of(item);
-  worth.sums = reach.done.size();
-  for (const auto& [number, slot] : reach.slots) worth.checkpoint_steps += slot.steps;
-  return worth;
+std::vector<Worth> worth_with(const Reach& reach, const Item& item) {
+  std::map<std::uint64_t, double> steps;
+  for (const auto& [number, slot] : reach.slots) steps[number] = slot.steps;
+  return worths_of(item, reach.done, steps);
 }
 
 // Whether every task of `earlier` is one of `now`.
