@@ -239,7 +239,7 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
       whole_layouts<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
-            "format 9: c2d9f5f19c4db349")
+            "format 10: 25f4bd34a537e0a2")
       << "If that format is released, follow docs/formats/versions.md. Then note the new pair "
          "here.";
 }
