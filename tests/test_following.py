@@ -143,15 +143,26 @@ def test_a_dense_job_that_loses_nodes_goes_on_from_its_checkpoint_under_another_
     rates = {"core_flops": 2e9, "network_rate": 2e9, "disk_rate": 2e9, "cores": 9}
     with harrow.LocalCluster(9, "64MiB", checkpoint_seconds=1, max_flops=3e7, **rates) as cluster:
         client = cluster.client()
-        job = client.submit(arrays, inputs, [], optimize=path, verify=False)
+        job = client.submit(arrays, inputs, [], optimize=path)
         first = job.status()
         assert first.plan.min_nodes == 7 and first.slices_total == 1
         eventually(lambda: saved_step(job) > 100)
         drained = [node.id for node in client.nodes() if not node.voter][:3]
         assert run_command("drain", "--dir", cluster.directory, *drained).returncode == 0
-        eventually(lambda: f"{job.id}: planned again" in logs_of(cluster))
+
+        # Its coordinator falls silent in the middle of the change, and wakes up afterwards.
+        eventually(lambda: "look for a plan" in job.status().reason)
+        silent = int(Path(coordinator_of(cluster, job)["pid_file"]).read_text())
+        eventually(lambda: f"{job.id}: it is being planned again" in logs_of(cluster))
+        os.killpg(silent, signal.SIGSTOP)
+        try:
+            eventually(
+                lambda: f"{job.id}: planned again" in logs_of(cluster) and job.status().gangs
+            )
+        finally:
+            os.killpg(silent, signal.SIGCONT)
         assert "a fresh plan" not in logs_of(cluster)
-        assert eventually(lambda: job.status().gangs)[0].checkpoint_step > 90
+        assert eventually(lambda: saved_step(job)) > 90
         cut_power(cluster)
         with running([with_flags(node, max_flops=35e9) for node in cluster.layout["nodes"]]):
             result = job.result(PATIENCE_SECONDS)

@@ -59,6 +59,13 @@ def test_a_sliced_job_keeps_its_slices_through_a_drain_and_a_backup_and_goes_bac
             first.slices_total,
         )
 
+        # If the nodes stay away, it ends under the fresh plan.
+        cut_power(cluster)
+        with running([with_flags(node, max_flops=35e9) for node in cluster.layout["nodes"]]):
+            assert_right(problem, job.result(PATIENCE_SECONDS))
+            assert job.status().plan.min_nodes <= 5
+            assert f"{job.id}: it has overtaken its plan for 10 nodes" in logs_of(cluster)
+
     with restored(tmp_path, nodes=10, memory="64MiB", max_flops=4e9, **options) as cluster:
         job = cluster.client().job(job.id)
         ranges = set()
