@@ -260,7 +260,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 
 One file for each bug that was found at or after `6b9627d`: who found it, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost.
 L is lost data, V a ledger that stops or lies, W a wrong number, C a crash, a security hole or a valid job turned away, S a job that stands still, and T a fault of the tests.
-N marks one that was found while the others were being fixed, and F one that was found in `e27441a8`. Of those found in `92f3e52a`, A is a wrong answer, D lost data, H a crash or a stall, G a guard that leaks, and B or R any other. Those that are still open are in [the known issues](../docs/known-issues.md).
+N marks one that was found while the others were being fixed, and F one that was found in `e27441a8`. Of those found in `92f3e52a`, A is a wrong answer, D lost data, H a crash or a stall, G a guard that leaks, and B or R any other. The names of those found in `37f04efe`, which has format 9, begin with 9. Those that are still open are in [the known issues](../docs/known-issues.md).
 
 | bug | what happened |
 |---|---|
@@ -893,6 +893,56 @@ N marks one that was found while the others were being fixed, and F one that was
 | [X4](bugs/X4-samples-ignored-the-measurements.md) | `sample` ignored where measurements go, and repeated itself |
 | [X5](bugs/X5-check-shrinks-a-lost-sector.md) | The check shrank away what the answer had lost |
 | [X6](bugs/X6-the-slurm-script-shared-its-environment.md) | The Slurm script shared its variables with the command, and trusted inherited ones |
+| [9-K1](bugs/9-K1-a-name-gave-only-the-restored-problems.md) | A name gave only the problems that had gone wide |
+| [9-K2](bugs/9-K2-bounded-had-three-meanings.md) | `bounded` had three meanings, and the client assumed the oldest |
+| [9-K3](bugs/9-K3-eigenvalues-at-the-wrong-place.md) | Eigenvalues passed at the wrong place |
+| [9-K4](bugs/9-K4-each-output-has-its-own-goal.md) | Wrong eigenvectors passed |
+| [9-K5](bugs/9-K5-copies-of-a-gate-shared-its-rounding.md) | The copies of a gate shared its rounding |
+| [9-K6](bugs/9-K6-checks-without-a-gauge.md) | Checks without a gauge still repeated a loss |
+| [9-K7](bugs/9-K7-a-second-backup-changed-a-name.md) | After a second backup to one folder, a name meant the older job |
+| [9-K8](bugs/9-K8-ids-after-a-recovery.md) | After a recovery, Python did not find new jobs by their ids |
+| [9-K9](bugs/9-K9-a-closing-amplitude-shown-as-an-answer.md) | The amplitude that closes `evolve` was shown as its answer |
+| [9-K10](bugs/9-K10-pickled-samples-were-misread.md) | Pickled samples of format 8 were misread |
+| [9-K11](bugs/9-K11-the-client-dropped-wide-digits.md) | The client dropped or misread wide digits |
+| [9-K12](bugs/9-K12-operations-that-did-nothing.md) | Some operations on a result silently did nothing |
+| [9-K13](bugs/9-K13-allowed-noise-was-enlarged.md) | Noise that was allowed once was enlarged later |
+| [9-M1](bugs/9-M1-a-gang-overwrote-its-own-checkpoint.md) | A gang that sent 48 bits overwrote its own checkpoint |
+| [9-M2](bugs/9-M2-a-borrowed-node-counted-as-lost.md) | A node that was borrowed for planning counted as lost |
+| [9-M3](bugs/9-M3-a-sliced-job-dropped-its-slices.md) | A sliced job threw its committed slices away when its cluster shrank |
+| [9-M4](bugs/9-M4-a-reboot-cost-the-newest-checkpoint.md) | A reboot of 45 s cost a job its newest checkpoint |
+| [9-M5](bugs/9-M5-passing-refusals-were-final.md) | A refusal with a passing cause was final |
+| [9-M6](bugs/9-M6-began-again-on-larger-nodes.md) | A job began again on larger nodes, any one of which could hold it |
+| [9-M7](bugs/9-M7-a-saving-gang-was-stopped.md) | A gang that was saving was stopped after 15 s |
+| [9-M8](bugs/9-M8-one-full-disk-stopped-saves.md) | One full disk stopped all saves within a long operation |
+| [9-M9](bugs/9-M9-backups-of-a-job-with-another-plan.md) | Backups went wrong for a job that had changed its plan |
+| [9-M10](bugs/9-M10-a-copy-over-the-original.md) | A recent copy that was put back over a voter's folder went unnoticed |
+| [9-E1](bugs/9-E1-options-of-another-network.md) | A complex norm with a parity crashed the node that planned it |
+| [9-E2](bugs/9-E2-a-long-queue-choked-the-nodes.md) | A long queue choked the nodes |
+| [9-E3](bugs/9-E3-adding-up-a-long-sweep.md) | Adding up a long sweep passed the cap |
+| [9-E4](bugs/9-E4-a-cut-with-two-readers.md) | A sweep with large bonds had an invalid plan |
+| [9-E4](bugs/9-E4-a-search-that-underflows.md) | A search whose products underflowed failed an internal check |
+| [9-E5](bugs/9-E5-the-timesheet-showed-others-jobs.md) | The timesheet showed every user the jobs of others |
+| [9-E6](bugs/9-E6-folders-moved-too-quickly.md) | Moving folders one node at a time stopped the ledger |
+| [9-Q1](bugs/9-Q1-a-job-got-no-planner.md) | A job that needed a plan did not get one |
+| [9-Q2](bugs/9-Q2-growth-stopped-another-job.md) | Adding nodes paused one of two running jobs |
+| [9-Q3](bugs/9-Q3-a-job-stayed-on-few-nodes.md) | A job stayed on few nodes for life |
+| [9-Q4](bugs/9-Q4-dropped-sums-filled-the-disks.md) | The sums of a dropped plan filled the disks |
+| [9-Q5](bugs/9-Q5-two-older-waits.md) | Two older waits |
+| [9-Q6](bugs/9-Q6-one-missing-node-paused-a-whole-job.md) | In a full cluster, one missing node paused a whole other job |
+| [9-J1](bugs/9-J1-evolve-raised-when-the-norm-decayed.md) | `evolve` raised for right means once the norm had decayed |
+| [9-J2](bugs/9-J2-a-converged-leading-eigenvalue-raised.md) | A converged leading eigenvalue raised by default |
+| [9-J3](bugs/9-J3-long-quenches-were-refused.md) | A long quench, or a long Pauli sum, was refused for its "options" |
+| [9-J4](bugs/9-J4-wide-arithmetic-is-not-tried.md) | Wide arithmetic is not tried, or raises, where it should answer |
+| [9-J5](bugs/9-J5-a-proof-in-a-dense-form.md) | A proof or a check can cost far more than the manual says |
+| [9-U](bugs/9-U-a-doubt-that-luck-could-remove.md) | The test of a doubt rested on luck |
+| [9-U2](bugs/9-U2-a-slow-gang-never-looked.md) | A gang that was far slower than predicted did not save |
+| [9-U3](bugs/9-U3-a-test-raced-with-a-repair.md) | A test of backups raced with a repair |
+| [9-Z11](bugs/9-Z11-a-start-that-roundings-emptied.md) | A sensitive eigenvalue that a restart had discarded was overlooked |
+| [9-C1](bugs/9-C1-moments-dropped-a-charge.md) | `moments` was wrong if a site of a symmray state had dropped a charge |
+| [9-C2](bugs/9-C2-a-long-product-of-zeros-raised.md) | A long product of zeros raised `Inexact`, whatever its `atol` |
+| [9-C3](bugs/9-C3-samples-of-a-shallow-circuit.md) | A few samples of a shallow circuit take up to a gigabyte |
+| [9-S1](bugs/9-S1-the-slurm-script-beside-failed-hosts.md) | The Slurm script made no backup, or gave up, beside failed hosts |
+| [9-einsum](bugs/9-einsum-overflowed-for-a-large-result.md) | `einsum` overflowed for a result beyond a float |
 
 ## Older names
 

@@ -1,6 +1,6 @@
 # N1433. `round(result)` ignored the error
 
-The client's proof was wrong for proved norms. The engine makes it now: see [F9-K2](F9-K2-bounded-had-three-meanings.md).
+The client's proof was wrong for proved norms. The engine makes it now: see [9-K2](9-K2-bounded-had-three-meanings.md).
 
 Found by reading the code. 2^60 - (2^30 + 1)(2^30 - 1), as a difference of two results, was rounded to the integer 0.
 

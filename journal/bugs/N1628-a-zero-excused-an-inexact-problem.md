@@ -1,6 +1,6 @@
 # N1628. One zero in a batch excused a smaller problem that had lost digits
 
-[K13](F9-K13-allowed-noise-was-enlarged.md) has narrowed what is left here.
+[K13](9-K13-allowed-noise-was-enlarged.md) has narrowed what is left here.
 
 Found by an independent test of [N1622](N1622-forbidden-amplitudes-of-a-transpiled-circuit.md). A sweep of 2.7 and 1e-16 raised, since the second was off by 1e-6. With a third problem that cancelled to 0, `.value` gave all three.
 

@@ -1,6 +1,6 @@
 # N802. A job that waited for dead nodes kept room that it did not use
 
-The wait that is described at the end is now [much rarer](F9-Q5-two-older-waits.md).
+The wait that is described at the end is now [much rarer](9-Q5-two-older-waits.md).
 
 Found while fixing [N801](N801-sums-fitted-to-dead-disks.md). It is fixed in part.
 

@@ -1,6 +1,6 @@
 # Z101. A fresh checkpoint failed its checksum
 
-**Settled**, as far as a case that was seen once can be: see [F9-M1](F9-M1-a-gang-overwrote-its-own-checkpoint.md). That bug needs a save within a phase on several hosts, and gives just this: gangs of any size fail at the same byte, and no shard is damaged. What follows was written before it was found.
+**Settled**, as far as a case that was seen once can be: see [9-M1](9-M1-a-gang-overwrote-its-own-checkpoint.md). That bug needs a save within a phase on several hosts, and gives just this: gangs of any size fail at the same byte, and no shard is damaged. What follows was written before it was found.
 
 Seen once in [791 faults](../measurements/the-closing-soak-of-format-9.md), with seed 69050. It cost 18 steps of work. The checksum did its job, and the answer was right.
 

@@ -1,6 +1,6 @@
 # Z103. A gang was stopped unsaved during a notice
 
-**Settled** by [F9-M7](F9-M7-a-saving-gang-was-stopped.md). The 1.3 s were the limit for a gang that had finished nothing yet. What follows was written before.
+**Settled** by [9-M7](9-M7-a-saving-gang-was-stopped.md). The 1.3 s were the limit for a gang that had finished nothing yet. What follows was written before.
 
 Seen twice in [the closing soak](../measurements/the-closing-soak-of-format-9.md), with seeds 69001 and 69002, during upgrades of full clusters on busy cores.
 

@@ -1,6 +1,6 @@
 # Z11. A sensitive eigenvalue was overlooked by every run
 
-**Fixed,** before any release. The remainder at the end was [fixed in format 10](F9-Z11-a-start-that-roundings-emptied.md).
+**Fixed,** before any release. The remainder at the end was [fixed in format 10](9-Z11-a-start-that-roundings-emptied.md).
 
 A chain of 6 to 12 states, closed by a link of 1e-16, has eigenvalues whose modulus is a root of that link. Beside it was an ordinary eigenvalue, up to 3% smaller.
 `eigenvalues(1)` gave that smaller one, with an estimate of 1e-11, in 3% to 20% of 200 trials for each of nine chains.

@@ -1,6 +1,6 @@
 # Z32. A high tolerance mixed the eigenvectors of a close pair
 
-**Fixed,** before any release. [K4](F9-K4-each-output-has-its-own-goal.md) narrowed what was left.
+**Fixed,** before any release. [K4](9-K4-each-output-has-its-own-goal.md) narrowed what was left.
 
 The two leading eigenvalues of an ordered Ising row were 2e-9 apart. With `tolerance=1e-4`, a vector was off by 1.9 times its largest entry, with an estimate of 2e-14.
 The manual itself sends users there: it says to raise the tolerance if the gap is small.

@@ -1,6 +1,6 @@
 # Z34. Two columns round alike in a check
 
-The kinds of job that [had no gauge](#where-a-check-has-no-gauge) did show the fault, and now have one: see [F9-K6](F9-K6-checks-without-a-gauge.md).
+The kinds of job that [had no gauge](#where-a-check-has-no-gauge) did show the fault, and now have one: see [9-K6](9-K6-checks-without-a-gauge.md).
 
 **Fixed,** by [nudges](#nudges-cure-most-of-it) and [a gauge](#a-gauge-cures-the-remainder). The first two tables are from before both. It is contrived, and a5aaf695 has it too. [Lifted sums](../decisions/lifted-sums.md) made it likelier for large tensors with AVX-512, and rarer with AVX2.
 

@@ -1,6 +1,6 @@
 # Z80. One full disk stops the checkpoints within a long operation
 
-**Settled** by [F9-M8](F9-M8-one-full-disk-stopped-saves.md). What follows was written before.
+**Settled** by [9-M8](9-M8-one-full-disk-stopped-saves.md). What follows was written before.
 
 Found by [the closing check of old faults](../measurements/closing-check-of-old-faults-in-format-9.md). Format 8 does the same.
 

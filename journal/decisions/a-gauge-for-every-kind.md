@@ -2,7 +2,7 @@
 
 ## The problem
 
-A check without a gauge can repeat the answer's loss ([F9-K6](../bugs/F9-K6-checks-without-a-gauge.md)). Each kind of job that lacked it had a reason.
+A check without a gauge can repeat the answer's loss ([9-K6](../bugs/9-K6-checks-without-a-gauge.md)). Each kind of job that lacked it had a reason.
 
 Two cures for all kinds at once were reasoned about, and not built. A loud run moves only leaves, and no single leaf moves this value. Three checks in place of one would bring 3% down to 3e-5, but double the time.
 

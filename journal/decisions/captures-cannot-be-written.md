@@ -2,7 +2,7 @@
 
 ## The problem
 
-A checkpoint is sent from the pool while the gang computes on. Each operation that changes a piece in place had to remember to wait for it, and [one did not](../bugs/F9-M1-a-gang-overwrote-its-own-checkpoint.md). The damaged checkpoint then replaced a good one.
+A checkpoint is sent from the pool while the gang computes on. Each operation that changes a piece in place had to remember to wait for it, and [one did not](../bugs/9-M1-a-gang-overwrote-its-own-checkpoint.md). The damaged checkpoint then replaced a good one.
 
 ## Keeping writers out
 

@@ -3,7 +3,7 @@
 ## The problem
 
 In format 9 a job that no longer fitted its cluster, and could not be laid out again, began again after a pause: as long as its work had taken, and at least 20 s. [That](following-the-cluster.md#when) was meant to lose at most twice what a job would lose if it knew the future.
-Independent tests found six ways in which a passing cause started that timer, or became a final verdict: [M2](../bugs/F9-M2-a-borrowed-node-counted-as-lost.md), [M3](../bugs/F9-M3-a-sliced-job-dropped-its-slices.md), [M4](../bugs/F9-M4-a-reboot-cost-the-newest-checkpoint.md), [M5](../bugs/F9-M5-passing-refusals-were-final.md) and [M6](../bugs/F9-M6-began-again-on-larger-nodes.md) have them.
+Independent tests found six ways in which a passing cause started that timer, or became a final verdict: [M2](../bugs/9-M2-a-borrowed-node-counted-as-lost.md), [M3](../bugs/9-M3-a-sliced-job-dropped-its-slices.md), [M4](../bugs/9-M4-a-reboot-cost-the-newest-checkpoint.md), [M5](../bugs/9-M5-passing-refusals-were-final.md) and [M6](../bugs/9-M6-began-again-on-larger-nodes.md) have them.
 No timer can be right, since nothing tells a rack that reboots from one that is gone.
 
 ## The rules

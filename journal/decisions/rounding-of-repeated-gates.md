@@ -2,7 +2,7 @@
 
 ## The problem
 
-n copies of a rounded gate are off by n roundings, and a check sees the root of n ([F9-K5](../bugs/F9-K5-copies-of-a-gate-shared-its-rounding.md)).
+n copies of a rounded gate are off by n roundings, and a check sees the root of n ([9-K5](../bugs/9-K5-copies-of-a-gate-shared-its-rounding.md)).
 
 ## The options
 

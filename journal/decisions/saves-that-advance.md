@@ -2,7 +2,7 @@
 
 ## The problem
 
-A gang that is recalled saves, and then gives its nodes up. Some gangs can never save, so the wait needs an end. That end was a limit of about 15 s, and [it cut real saves short](../bugs/F9-M7-a-saving-gang-was-stopped.md), which take 30 to 90 s.
+A gang that is recalled saves, and then gives its nodes up. Some gangs can never save, so the wait needs an end. That end was a limit of about 15 s, and [it cut real saves short](../bugs/9-M7-a-saving-gang-was-stopped.md), which take 30 to 90 s.
 
 ## Telling a slow save from none
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`eigenvalues(k)[i]` claims a value and a rank. Runs that agree show the value, but they can share a wrong rank ([K3](../bugs/F9-K3-eigenvalues-at-the-wrong-place.md)).
+`eigenvalues(k)[i]` claims a value and a rank. Runs that agree show the value, but they can share a wrong rank ([K3](../bugs/9-K3-eigenvalues-at-the-wrong-place.md)).
 Physical rows are full of exact ties: multiplets, conjugates, and the pairs λ and −λ of an antiferromagnet. So a rule that is a little too careful raises for nearly every row.
 
 ## Options
@@ -39,11 +39,11 @@ Each had eight calls, with k from 1 to 12, tolerances from 1e-12 to 1e-2, an `at
 | now | 8,182 | 488 | 0 |
 
 The reference is itself unsure where Jordan blocks tie, so the 45 are a rough count. All of them, and nearly all new alarms, are of hard squares at activity -1.
-The other new alarms are five zeros of hard hexagons behind two that fail, and vectors ([K4](../bugs/F9-K4-each-output-has-its-own-goal.md)).
+The other new alarms are five zeros of hard hexagons behind two that fail, and vectors ([K4](../bugs/9-K4-each-output-has-its-own-goal.md)).
 
 ## Defective rows with a wide tie
 
-The first trials missed [four ways](../bugs/F9-K3-eigenvalues-at-the-wrong-place.md#the-first-fix-was-incomplete) in which a block still shifted others, since a dense reference cannot rank such rows.
+The first trials missed [four ways](../bugs/9-K3-eigenvalues-at-the-wrong-place.md#the-first-fix-was-incomplete) in which a block still shifted others, since a dense reference cannot rank such rows.
 The second used exact integer similarities of Jordan forms: blocks of 2 to 6 at 1, -1, i and -i, couplings from 2^-30 to 8, real and complex, with up to 60 other eigenvalues, k up to 7, an `atol` and a tolerance up to 0.1, vectors and small bases.
 
 | rule | entries that passed wrongly |

@@ -1,6 +1,6 @@
 # What a name gives if its call had several jobs
 
-A name means its owner's newest job. [K1](../bugs/F9-K1-a-name-gave-only-the-restored-problems.md) showed that a call's second job, which restores a few problems, then stood in for all of them: 2 values of 7.
+A name means its owner's newest job. [K1](../bugs/9-K1-a-name-gave-only-the-restored-problems.md) showed that a call's second job, which restores a few problems, then stood in for all of them: 2 values of 7.
 
 | option | outcome |
 |---|---|

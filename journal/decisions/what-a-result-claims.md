@@ -2,7 +2,7 @@
 
 ## The problem
 
-The client inferred from `bounded` that a count was exact, and that small entries had digits. Both became false when proofs for networks with signs got the same word ([F9-K2](../bugs/F9-K2-bounded-had-three-meanings.md)).
+The client inferred from `bounded` that a count was exact, and that small entries had digits. Both became false when proofs for networks with signs got the same word ([9-K2](../bugs/9-K2-bounded-had-three-meanings.md)).
 
 ## The options
 

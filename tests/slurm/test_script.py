@@ -333,7 +333,7 @@ def test_a_job_does_not_serve_if_another_has_gone_on_from_its_backup_meanwhile(b
     assert mark.read_text() == "harrow-8\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see F9-S1")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see 9-S1")
 def test_an_allocation_goes_on_from_the_folders_though_three_hosts_had_been_replaced(batch):
     client = batch.serve(hosts=range(1, 9))
     signal_groups(batch.tasks()[5:], signal.SIGKILL)

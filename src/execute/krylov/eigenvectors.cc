@@ -7,7 +7,7 @@ namespace harrow::krylov {
 namespace {
 
 // Roundings leave the copies of one eigenvalue within so many of their radii. Physical rows have
-// shown up to 206: journal/bugs/F9-K4-each-output-has-its-own-goal.md.
+// shown up to 206: journal/bugs/9-K4-each-output-has-its-own-goal.md.
 constexpr double kRadiiOfCopies = 512;
 
 // The places of the eigenvalues that count as equal to it.

@@ -107,7 +107,8 @@ TEST_F(Merging, EachPlanThatAJobKeepsCountsWithItsOwnWork) {
   const Attempt fresh{.plan = digest(bytes_of("fresh")),
                       .shape = {.slices = 64, .work = Seconds{150}},
                       .following = {.key_offset = kFresh}};
-  const auto with = [&](const Attempt& present, std::vector<Attempt> kept, schedule::TaskSet done) {
+  const auto with = [&](const Attempt& present, std::vector<Attempt> kept,
+                        const schedule::TaskSet& done) {
     Item item = item_at(archive::kCreated);
     JobRecord record{.id = job(), .shape = present.shape};
     record.submission = {.following = present.following};

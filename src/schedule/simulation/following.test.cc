@@ -280,7 +280,7 @@ TEST(FollowingTheCluster, AJobWhoseClusterTriplesTakesAllOfItAndLosesNoStep) {
   });
 }
 
-// An expected failure: see F9-Q3. Only a job that another layout can serve takes new nodes.
+// An expected failure: see 9-Q3. Only a job that another layout can serve takes new nodes.
 TEST(FollowingTheCluster, OneThatNeedsAFreshPlanToUseTheNodesThatReturnDoesNotAskForItYet) {
   for_each_scene(1, [](Scene& scene) {
     scene.keeps_work = false;

@@ -1,4 +1,4 @@
-# F9-M2. A node that was borrowed for planning counted as lost
+# 9-M2. A node that was borrowed for planning counted as lost
 
 Found by independent tests of limits and of changes of plan.
 

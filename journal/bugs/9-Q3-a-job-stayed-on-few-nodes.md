@@ -1,4 +1,4 @@
-# F9-Q3. A job stayed on few nodes for life
+# 9-Q3. A job stayed on few nodes for life
 
 Found by independent tests of limits, of checkpoints and of changes of plan.
 

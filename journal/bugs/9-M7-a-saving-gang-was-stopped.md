@@ -1,4 +1,4 @@
-# F9-M7. A gang that was saving was stopped after 15 s
+# 9-M7. A gang that was saving was stopped after 15 s
 
 Found by independent tests of limits and of changes of plan, and on 96 machines. The soak had seen it as [Z103](Z103-preempted-during-a-notice.md).
 

@@ -1,4 +1,4 @@
-# F9-Q4. The sums of a dropped plan filled the disks
+# 9-Q4. The sums of a dropped plan filled the disks
 
 Found by an independent test of the operator's tools.
 

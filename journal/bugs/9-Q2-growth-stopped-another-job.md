@@ -1,4 +1,4 @@
-# F9-Q2. Adding nodes paused one of two running jobs
+# 9-Q2. Adding nodes paused one of two running jobs
 
 Found by an independent test of limits.
 

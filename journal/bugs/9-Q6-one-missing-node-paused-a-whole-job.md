@@ -1,4 +1,4 @@
-# F9-Q6. In a full cluster, one missing node paused a whole other job
+# 9-Q6. In a full cluster, one missing node paused a whole other job
 
 Found by a run on 96 machines. It is one of the waits of [N1031](N1031-waits-in-a-full-cluster.md).
 

@@ -1,4 +1,4 @@
-# F9-K6. Checks without a gauge still repeated a loss
+# 9-K6. Checks without a gauge still repeated a loss
 
 Found by independent tests of accuracy and of replanning. [Z34](Z34-two-columns-round-alike-in-a-check.md)'s network passed 1e-9 off as a sweep, and with environments and an `atol`. A wide job was up to 5e-4 off, and claimed 1e-16.
 

@@ -6,7 +6,7 @@ With a weak loss, 65 of 101 times raised, though all were right to 1e-15. A grow
 
 ## Cause
 
-It is [K4](F9-K4-each-output-has-its-own-goal.md)'s. The client sent one `atol`, which suited a norm of 1 and the smallest term. A decayed state met it at the first check, whose margin is 1,024, and the client then found that estimate too wide. A grown state could never meet it with a mean of zero.
+It is [K4](9-K4-each-output-has-its-own-goal.md)'s. The client sent one `atol`, which suited a norm of 1 and the smallest term. A decayed state met it at the first check, whose margin is 1,024, and the client then found that estimate too wide. A grown state could never meet it with a mean of zero.
 
 ## Fix
 

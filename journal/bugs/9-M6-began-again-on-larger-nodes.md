@@ -1,4 +1,4 @@
-# F9-M6. A job began again on larger nodes, any one of which could hold it
+# 9-M6. A job began again on larger nodes, any one of which could hold it
 
 Found by an independent test of recorded faults.
 

@@ -1,4 +1,4 @@
-# F9-E2. A long queue choked the nodes
+# 9-E2. A long queue choked the nodes
 
 Found by an independent test of limits.
 

@@ -18,7 +18,7 @@ A value keeps its order if anything but a phase or an observation reads it.
 
 ## Tests
 
-`test_a_cut_of_a_sweep_may_be_read_by_a_phase_and_a_multiply`, and [the seeded jobs of production's size](F9-E1-options-of-another-network.md#looking-for-more).
+`test_a_cut_of_a_sweep_may_be_read_by_a_phase_and_a_multiply`, and [the seeded jobs of production's size](9-E1-options-of-another-network.md#looking-for-more).
 
 ## Cost
 

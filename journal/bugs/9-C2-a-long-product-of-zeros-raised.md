@@ -1,4 +1,4 @@
-# F9-C2. A long product of zeros raised `Inexact`, whatever its `atol`
+# 9-C2. A long product of zeros raised `Inexact`, whatever its `atol`
 
 Found by an independent test of the clients. The parity of a cluster state raised from 200 qubits on, with an error of "inf".
 

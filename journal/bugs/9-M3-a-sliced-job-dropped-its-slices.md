@@ -1,4 +1,4 @@
-# F9-M3. A sliced job threw its committed slices away when its cluster shrank
+# 9-M3. A sliced job threw its committed slices away when its cluster shrank
 
 Found by an independent test of changes of plan.
 

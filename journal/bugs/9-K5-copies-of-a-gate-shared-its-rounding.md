@@ -1,4 +1,4 @@
-# F9-K5. The copies of a gate shared its rounding
+# 9-K5. The copies of a gate shared its rounding
 
 Found by an independent test of the clients. An echo of 20,000 steps of `rx(1.125)` was up to 9e-10 off, and claimed 6e-11. Most of its readings were beyond their estimates.
 

@@ -1,4 +1,4 @@
-# F9-U2. A gang that was far slower than predicted did not save
+# 9-U2. A gang that was far slower than predicted did not save
 
 Found by the test suite on a Zen 5 with AVX-512, where `test_on_smaller_nodes_a_dense_job_goes_on_and_a_sliced_one_says_that_it_begins_again` failed every time.
 
@@ -13,6 +13,6 @@ At first all gangs did so, which was wrong. Each member counts that time by itse
 A larger gang so still looks after 0.1 s. It is late only if it is a hundred times slower than predicted, which takes `--max-flops`. To cure that, the coordinator would have to tell all members once the format has risen.
 
 **Tests.** `Lookout.ANodeThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds` and `AGangFirstLooksWhereMembersOfFormat9Do`. The old test's successor, `test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints`, gives its nodes fixed rates, so it is the same on any processor.
-With those no operation is cut into stages, which was the old test's other way to fail. Both its plans turned out to fit the smaller nodes [as they were](F9-M6-began-again-on-larger-nodes.md), so a new layout has a test of its own.
+With those no operation is cut into stages, which was the old test's other way to fail. Both its plans turned out to fit the smaller nodes [as they were](9-M6-began-again-on-larger-nodes.md), so a new layout has a test of its own.
 
 **Cost.** None.

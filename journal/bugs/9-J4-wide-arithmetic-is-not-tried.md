@@ -1,6 +1,6 @@
 # J4. Wide arithmetic is not tried, or raises, where it should answer
 
-Open, but for `round` of the counts of `powers`, which [K2's fix](F9-K2-bounded-had-three-meanings.md) cured. Found by independent tests of accuracy and of the clients at `37f04efe`. No number is wrong. No fix has been tried yet.
+Open, but for `round` of the counts of `powers`, which [K2's fix](9-K2-bounded-had-three-meanings.md) cured. Found by independent tests of accuracy and of the clients at `37f04efe`. No number is wrong. No fix has been tried yet.
 
 | what raises `Inexact` | cause, from reading |
 |---|---|

@@ -1,4 +1,4 @@
-# F9-M1. A gang that sent 48 bits overwrote its own checkpoint
+# 9-M1. A gang that sent 48 bits overwrote its own checkpoint
 
 Found by an independent test of checkpoints. It is very likely [Z101](Z101-a-fresh-checkpoint-failed-its-checksum.md), which the soak saw once.
 

@@ -1,4 +1,4 @@
-# F9-U. The test of a doubt rested on luck
+# 9-U. The test of a doubt rested on luck
 
 Found by a run of `make test` on a Zen 5 with AVX-512. `test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted[real]` failed 3 times of 3: the answer was right, but took two runs where the test expects more.
 

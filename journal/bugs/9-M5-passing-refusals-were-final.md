@@ -1,4 +1,4 @@
-# F9-M5. A refusal with a passing cause was final
+# 9-M5. A refusal with a passing cause was final
 
 Found by independent tests of recorded faults, of checkpoints and of changes of plan.
 

@@ -50,8 +50,8 @@ See `test_a_single_reading_takes_a_tree_for_its_sweeps_network`.
 | `powers` of one length, `echo` of no step | The added axis. | Found. |
 | `evolve` | It no longer sent an `atol`. | Found, unless its tolerance is below 3e-13, its circuit is long, or it has over 4,000 readings. It sends the `atol` again, which our engine ignores. Nodes of format 9 need it for a mean of zero, so the client may again be upgraded first. |
 | A batch or samples of which some were restored | The second job had another key, and ran again. | Found if the call has no name. With one, the second job's name has changed, so it still runs again. |
-| A circuit from text or qiskit with over 16 computed gates | [K5](F9-K5-copies-of-a-gate-shared-its-rounding.md) rounds them differently. | Refused. The older job has other tensors, and may exceed its estimate. |
-| A wide scan on eight tensors or more, and an exponent beyond 300 | [K11](F9-K11-the-client-dropped-wide-digits.md). | Refused. The older job lacks the digits. |
+| A circuit from text or qiskit with over 16 computed gates | [K5](9-K5-copies-of-a-gate-shared-its-rounding.md) rounds them differently. | Refused. The older job has other tensors, and may exceed its estimate. |
+| A wide scan on eight tensors or more, and an exponent beyond 300 | [K11](9-K11-the-client-dropped-wide-digits.md). | Refused. The older job lacks the digits. |
 | Format 9's `contract` of a batch, after its `submit` to our nodes with the same key | Its request is just that of a network that must stay in doubles. | Refused. To accept it would give such a network a wide job's answer. |
 
 A fingerprint that ignored the last bits of the tensors would have found the circuits, but also the job of a call whose numbers truly differ by so little.

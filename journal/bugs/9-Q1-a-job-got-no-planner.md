@@ -1,4 +1,4 @@
-# F9-Q1. A job that needed a plan did not get one
+# 9-Q1. A job that needed a plan did not get one
 
 Found by independent tests of limits, of recorded faults and of the operator's tools.
 

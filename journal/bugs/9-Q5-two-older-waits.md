@@ -1,4 +1,4 @@
-# F9-Q5. Two older waits
+# 9-Q5. Two older waits
 
 Both were shown by an independent test of changes of plan.
 

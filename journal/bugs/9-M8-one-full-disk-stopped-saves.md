@@ -1,4 +1,4 @@
-# F9-M8. One full disk stopped all saves within a long operation
+# 9-M8. One full disk stopped all saves within a long operation
 
 Known as [Z80](Z80-full-disk-within-a-long-operation.md), and shown again by an independent test of changes of plan.
 

@@ -1,4 +1,4 @@
-# F9-K2. `bounded` had three meanings, and the client assumed the oldest
+# 9-K2. `bounded` had three meanings, and the client assumed the oldest
 
 Found by independent tests of accuracy and of the clients.
 
