@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 import quimb.tensor as qtn
 from qiskit import QuantumCircuit
+from qiskit.circuit import library
 from qiskit.circuit.library import PauliEvolutionGate, RVGate, get_standard_gate_name_mapping
 from qiskit.quantum_info import Operator, SparsePauliOp
 
@@ -136,3 +137,27 @@ def test_every_standard_gate_of_qiskit_is_read_with_more_digits_than_a_double_ha
                 is_long(part.matrix)
                 or not (2 * part.matrix.astype(complex)).view(float).__mod__(1).any()
             ), name
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        library.PauliGate("XYZ"),
+        library.PermutationGate([2, 0, 1]),
+        library.DiagonalGate([1, 1j, -1, 1j]),
+        library.LinearFunction([[1, 1], [0, 1]]),
+        library.UCRYGate([0.3, 0.4]),
+        library.MCPhaseGate(0.3, 2),
+        library.QFTGate(2),
+    ],
+    ids=lambda gate: gate.name,
+)
+def test_a_gate_of_qiskits_library_may_have_parameters_that_are_no_angles(gate):
+    count = gate.num_qubits
+    circuit = QuantumCircuit(count)
+    for qubit in range(count):
+        circuit.ry(0.5 + qubit, qubit)
+    circuit.append(gate, range(count))
+    bits = [format(number, f"0{count}b")[::-1] for number in range(2**count)]
+    expected = Operator(circuit).data[:, 0]
+    np.testing.assert_allclose(harrow.amplitudes(circuit, bits).value, expected, atol=1e-13)

@@ -32,13 +32,11 @@ _BEYOND_OPENQASM: dict[str, Callable[..., np.ndarray]] = {
 
 def by_formula(gate: Any, qubits: list[int]) -> list[Gate] | None:
     """For a gate of qiskit's library. None if it has no angles, or an unknown type."""
-    if not gate.params:
-        return None
     name = gate.base_class.__name__.lower().removesuffix("gate")
+    if not gate.params or not (name in _BEYOND_OPENQASM or name in STANDARD_GATES):
+        return None  # The parameters of others need not be angles.
     angles = [float(angle) for angle in gate.params]
     if name in _BEYOND_OPENQASM:
         return [Gate(_BEYOND_OPENQASM[name](*angles), qubits)]
-    if name not in STANDARD_GATES:
-        return None
     flips = [] if getattr(gate, "ctrl_state", 1) else [Gate(X, qubits[:1])]
     return [*flips, *STANDARD_GATES[name].expand(angles, qubits), *flips]
