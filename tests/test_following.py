@@ -163,6 +163,9 @@ def test_a_dense_job_that_loses_nodes_goes_on_from_its_checkpoint_under_another_
             os.killpg(silent, signal.SIGCONT)
         assert "a fresh plan" not in logs_of(cluster)
         assert eventually(lambda: saved_step(job)) > 90
+        eventually(lambda: "has resumed from" in logs_of(cluster))
+        eventually(lambda: most_resumed_from(logs_of(cluster), job) > 90)
+        assert logs_of(cluster).count(f"{job.id}: planned again") == 1
         cut_power(cluster)
         with running([with_flags(node, max_flops=35e9) for node in cluster.layout["nodes"]]):
             result = job.result(PATIENCE_SECONDS)

@@ -93,3 +93,24 @@ def test_wide_arithmetic_gives_a_squared_distance_that_has_lost_18_digits():
     other[3].modify(data=other[3].data * (1 + 1e-9))
     difference = state.add_MPS(other, compress=False)
     assert float(harrow.contract(difference.H & difference)) == pytest.approx(1e-18, 1e-5, abs=0)
+
+
+@pytest.mark.parametrize("qubits", [4, pytest.param(5, marks=known_issue(harrow.Inexact))])
+def test_a_fractional_power_of_a_wide_gate_may_be_repeated_hundreds_of_times(qubits):
+    layer, step = QuantumCircuit(qubits), QuantumCircuit(qubits)
+    layer.rx(0.7, range(qubits))
+    for qubit in range(qubits - 1):
+        layer.rzz(0.4, qubit, qubit + 1)
+    step.append(layer.to_gate().power(0.5, annotated=True), range(qubits))
+    assert (abs(harrow.evolve("0" * qubits, step, 400, {0: "Z"}).value) <= 1 + 1e-10).all()
+
+
+@known_issue(OverflowError)
+def test_a_wide_batch_of_counts_that_is_submitted_keeps_its_low_parts(client):
+    size, sites = 12, 300
+    steps = np.array([np.tri(size), np.tri(size) - np.tri(size, k=-2)])
+    inputs = [(0,), *(("batch", k, k + 1) for k in range(sites)), (sites,)]
+    arrays = [np.ones(size), *[steps] * sites, np.ones(size)]
+    counts = client.submit(arrays, inputs, ["batch"], precision="wide").result()
+    due = [np.linalg.matrix_power(one.astype(int).astype(object), sites).sum() for one in steps]
+    assert [round(count) for count in counts] == due

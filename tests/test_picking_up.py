@@ -1,6 +1,7 @@
 """A name, an id or a key gives the answer that the call gave, or says why it cannot."""
 
 import hashlib
+import json
 import uuid
 
 import cotengra
@@ -27,9 +28,17 @@ def test_every_kind_of_call_is_picked_up_whole_or_refused(cluster, client, kind)
 
 
 @pytest.mark.parametrize("kind", calls.OF_ONE_READING)
-def test_the_name_of_a_single_reading_gives_its_number(client, kind):
+def test_the_name_of_a_single_reading_gives_its_number(cluster, client, kind):
     answer = calls.OF_ONE_READING[kind](client=client, name=(name := uuid.uuid4().hex))
     assert answer.shape == (1,) and calls.is_same(client.job(name).result(), answer[0])
+    [job] = client.jobs(name=name)
+    assert calls.is_same(client.job(job.id).result(), answer[0])
+    printed = json.loads(run_command("result", name, "--json", "--dir", cluster.directory).stdout)
+    for summary in printed, summary_of(cluster, job):
+        if summary["number"]:
+            assert calls.is_same(complex(*summary["number"]) * 2.0 ** summary["exp2"], answer[0])
+    found = np.array(printed["mantissa"]) @ [1, 1j] * 2.0 ** np.array(printed["exp2"])
+    assert calls.is_same(found.reshape(()), answer[0])
 
 
 def test_a_single_reading_takes_a_tree_for_its_sweeps_network():

@@ -127,6 +127,7 @@ def test_the_error_of_a_huge_entry_does_not_round_the_floor_of_a_small_one(preci
 
 def test_and_no_worse_than_in_doubles_if_format_9_has_pickled_it():
     z = pickle.loads(SAVED["wide, pickles-9"][0])
+    assert z[2] > 0 and z[2] != Fraction(1, 10**59)
     assert z[0] > 1 and z[2] < 1e-59 and math.ceil(z[2]) == 1
 
 
@@ -192,3 +193,9 @@ def test_so_a_job_that_goes_wide_by_itself_is_within_its_estimate():
     z, exact = harrow.contract(network), exactly(rows[0]).dot(exactly(rows[1]))
     assert z.precision == "wide"
     assert abs(z.as_fraction() / exact / power_of_ten(12000.25) - 1) <= z.error_estimate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_the_floor_of_an_entry_beside_a_far_larger_one_is_not_the_next_whole_number():
+    rows = np.array([[1e14, 0.1], [0, 0.9]])
+    assert math.floor(harrow.contract([rows, np.ones(2)], ["ij", "j"], precision="double")[1]) == 0

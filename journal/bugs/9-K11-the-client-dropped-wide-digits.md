@@ -40,3 +40,10 @@ That errs towards samples, and so towards 16 digits: for random tensors from rou
 ## Cost
 
 A double for each problem of a wide batch. An exponent beyond 300 takes about 0.1 ms more, and has another last factor, so a key from format 9 no longer matches such a network.
+
+## Found by a later independent test, and open
+
+Both are as in format 9, and have expected failures.
+
+- `floor` of 0.9 is 1 beside an entry of 1e14, since the error is just under half a unit. That is within the stated error, but doubles would do better.
+- `submit` of two counts near 5e19 on 300 tensors drops the low parts, where `contract` is exact. By reading, the bound on a scan's span charges each tensor for its zeros.

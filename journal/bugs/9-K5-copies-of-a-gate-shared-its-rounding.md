@@ -23,7 +23,7 @@ That echo now passes 19,996 readings, none beyond its estimate, and the worst is
 An independent test found that qiskit's `rv` was missed, since it is no "standard" gate. Every gate of qiskit's library now counts as computed, unless its numbers are the user's.
 A further test showed that this took the letters of a `PauliGate` for angles, and raised `ValueError`. Only the parameters of known gates are read now.
 
-It also found that 400 steps of a fractional power of SWAP raised at 353 of 401 times, though they were right to 2e-14. That gate's doubt was already 128 roundings, before the root of n. A power on up to four qubits is now corrected to long doubles, which makes its doubt 2,000 times smaller.
+It also found that 400 steps of a fractional power of SWAP raised at 353 of 401 times, though they were right to 2e-14. That gate's doubt was already 128 roundings, before the root of n. A power on up to four qubits is now corrected to long doubles, which makes its doubt 2,000 times smaller. On five qubits or more the alarm remains: 260 of 401 right means raised, where format 9 gave them. It has an expected failure. The fix stays, since the older bug was a wrong number.
 
 A quimb circuit still has the fault, relative to the ideal gate. Its matrices are the user's numbers, on which certificates and wide arithmetic rely, and no result can be right both for them and for the ideal. A strict expected failure shows it.
 

@@ -20,6 +20,9 @@ Each of the first four found faults in the fixes, 24 in all, and over half of th
 | The engine's numbers | 6 | Three are fixed. quimb's own gates, checks that are planned during an upgrade, and the keys of circuits are left. |
 | The client's values | 9 | Six are fixed, and three in part: a zero's error in a batch, a filtered spectrum, and the keys again. |
 | Changes of plan | 3 | All are fixed. |
+| The fixes of those 24 | 4 | A crash for qiskit's `PauliGate` is fixed. Fractional powers on five qubits, and two minor faults of format 9 in wide results, are left. |
+
+That last test rolled eight hosts from `37f04efe` three times, under 28 kinds of job and 31 kills. None of 199 results was wrong, and no gang broke without a kill. It aimed no kill at a checkpoint of a sweep, or of a symmetric, sliced or wide job.
 
 ## Tests that were changed
 
@@ -27,9 +30,11 @@ Each of the first four found faults in the fixes, 24 in all, and over half of th
 |---|---|
 | `test_a_backup_names_every_job_that_it_lacks` | As strict. |
 | `test_a_doubt_is_settled_by_further_runs_whose_steps_are_counted` | Its bound on steps had become weaker. It now holds with equality again. |
-| `test_on_smaller_nodes_a_dense_job_goes_on…` | The first replacement was weaker: no fault met a new layout. Tests of that, and of a job that ends on a fresh plan, were added. |
+| `test_on_smaller_nodes_a_dense_job_goes_on…` | The first replacement was weaker: no fault met a new layout. Tests of that, and of a job that ends on a fresh plan, were added. So were two assertions that a second reading missed. |
 | The deleted test of an older client in `test_wide.py` | Two things were left untested, and have tests again. |
 | `test_proved_norms.py` | As strict on the proof. On real nodes a new layout is now proved only for growth. |
+| `calls.py` and `test_wide_digits.py`, both new | Later fixes had dropped some of their checks, which are back. A single reading is no longer picked up after a restore. |
+| `test_every_kind.py`, also new | It has 100 seeds for the mirror where it began with 400, and 2 for 48 bits where it had 3. |
 | The simulator's, and the other C++ tests | As strict, or stricter. |
 
 ## Leads that nobody has tried
@@ -37,7 +42,7 @@ Each of the first four found faults in the fixes, 24 in all, and over half of th
 - A plan whose large sums are out of reach still counts them, and so could drop a sound plan that is kept.
 - A kept plan is never refitted to larger nodes, counts excluded nodes as room, and its disk is left out of its job's share. None has met `harrow recover`.
 - A coordinator does not compare the positions of a checkpoint's captures.
-- If a backup keeps the folder's item of a job, it keeps that item's older counts and calls too.
+- If a backup keeps the folder's item of a job, it keeps that item's older counts and calls too. It may also carry over the checkpoint of a plan that has been dropped, with a false warning.
 - Slurm jobs whose ids differ by a multiple of ten get the same ports. A backup's folder that holds other files is refused only at the allocation's end. On NFS, the note of a SIGTERM may come too late to tell a preempted command from one that has ended.
 - A copied folder that starts at a new address is healthy at once. A clock that steps back could make a file of the ledger predate its birth, and so look like a copy.
 - A quimb network with an exponent, picked up by name, has more environments than tensors.

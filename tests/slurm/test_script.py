@@ -336,9 +336,9 @@ def test_a_job_does_not_serve_if_another_has_gone_on_from_its_backup_meanwhile(b
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see 9-S1")
 def test_an_allocation_goes_on_from_the_folders_though_three_hosts_had_been_replaced(batch):
     client = batch.serve(hosts=range(1, 9))
+    job = submit_one(client)
     signal_groups(batch.tasks()[5:], signal.SIGKILL)
     eventually(lambda: sum(node.alive for node in client.nodes()) == 5)
-    job = submit_one(client)
     batch.kill()
     assert ids_of_jobs(batch.serve(hosts=range(1, 6))) == {job}
 
