@@ -255,6 +255,8 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [A closing check of answers](measurements/closing-check-of-answers-in-format-9.md) | 4,444 trials: none of 906 errors above the tolerance was missed. |
 | [Have earlier faults come back?](measurements/closing-check-of-old-faults-in-format-9.md) | None has: 167 of 170 reproducers pass. Stored data of formats 6 to 8 opens. |
 | [The closing soak of format 9](measurements/the-closing-soak-of-format-9.md) | 791 faults under 4,318 jobs: no wrong answer, and no job or result lost. Three new faults, and five long waits. |
+| [Independent tests for format 10](measurements/independent-tests-for-format-10.md) | What they found in format 9 and in its first fixes, the verdicts on changed tests, and the leads that are left. |
+| [What the first fixes of format 10 cost](measurements/what-the-fixes-of-format-10-cost.md) | No cost shows in the physical night. |
 
 ## Bugs
 
