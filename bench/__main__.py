@@ -20,10 +20,12 @@ from .driver import Driver, generate, say
 from .figures import Limit, job_figures, run_figures, zgemm_limit
 from .multiples import multiplied
 from .status import StatusWatch
+from .statuses import recorded
 from .sweep import Sweep
 from .throttle import throttled
 from .time_report import write_time_table
 from .workloads.crowd import with_a_crowd
+from .workloads.heavy import full_size_night, heavy_night, large_night
 from .workloads.physical.night import physical_night
 from .workloads.standard import NAMES, Workload, all_at_once, made_plain, only, standard_workload
 from .workloads.symmetric.night import symmetric_night
@@ -38,7 +40,7 @@ class Cluster(NamedTuple):
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run", description=__doc__)
-    parser.add_argument("name", choices=NAMES)
+    parser.add_argument("name", choices=[*NAMES, "heavy"])
     parser.add_argument("--seed", type=int, default=0)
     # These switches are off because published figures are for the frozen workloads
     # (journal/measurements/baseline.md). `--small` does a tenth of the work, for a quick
@@ -75,7 +77,16 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--timeout", type=float, default=7200, help="seconds for all the jobs")
     parser.add_argument("--jobs-file", type=Path, help="write each job's figures here, as JSON")
     parser.add_argument("--time-table", type=Path, help="write here where the time went")
+    parser.add_argument("--statuses", type=Path, help="record all statuses here, each second")
     parser.add_argument("--limit", type=float, help="the cluster's zgemm limit in GFlop/s")
+    parser.add_argument("--link-rate", type=float, help="a host's MB/s, as bench.links measures")
+
+    heavy = parser.add_argument_group("forms of the heavy night, beside --physical")
+    heavy.add_argument("--length", type=float, default=1, help="a multiple of rows and cycles")
+    size = heavy.add_mutually_exclusive_group()
+    size.add_argument("--narrower", action="store_true", help="to rehearse on one host")
+    size.add_argument("--large", action="store_true", help="for nodes of 4 GiB")
+    size.add_argument("--full-size", action="store_true", help="48 jobs, for 500 hosts")
 
     own = parser.add_argument_group("a new cluster on this host; by default the workload's own")
     own.add_argument("--nodes", type=int)
@@ -91,7 +102,18 @@ def parse_arguments() -> argparse.Namespace:
     running.add_argument("--address", help="HOST:PORT[,...]")
     running.add_argument("--token-file", type=Path, help="the administrator's, with --address")
     arguments = parser.parse_args()
-    if arguments.name != "night" and (arguments.symmetric or arguments.physical or arguments.crowd):
+    own_states = arguments.large or arguments.full_size
+    if arguments.name == "heavy":
+        others = arguments.small or arguments.symmetric or arguments.crowd
+        if others or arguments.plain or arguments.real:
+            parser.error("the heavy night has no --small, --symmetric, --crowd, --plain or --real")
+        if arguments.physical and own_states:
+            parser.error("--large and --full-size have no form with --physical")
+    elif own_states or arguments.narrower or arguments.length != 1:
+        parser.error("--narrower, --large, --full-size and --length are forms of the heavy night")
+    elif arguments.name != "night" and (
+        arguments.symmetric or arguments.physical or arguments.crowd
+    ):
         parser.error("--symmetric, --physical and --crowd are forms of the night")
     if arguments.physical and (arguments.symmetric or arguments.plain or arguments.real):
         parser.error("--physical has its own values, so it takes no --symmetric, --plain or --real")
@@ -145,12 +167,22 @@ def kill_times(arguments: argparse.Namespace, workload: Workload) -> tuple[float
     return () if arguments.dir or arguments.address else workload.kill_at
 
 
-def chosen_workload(arguments: argparse.Namespace) -> Workload:
-    workload = standard_workload(arguments.name, arguments.seed, arguments.small)
+def named_workload(arguments: argparse.Namespace) -> Workload:
+    if arguments.large:
+        return large_night(arguments.length)
+    if arguments.full_size:
+        return full_size_night(arguments.seed, arguments.length)
+    if arguments.name == "heavy":
+        return heavy_night(arguments.seed, arguments.length, arguments.narrower, arguments.physical)
     if arguments.symmetric:
-        workload = symmetric_night(arguments.seed, arguments.small)
+        return symmetric_night(arguments.seed, arguments.small)
     if arguments.physical:
-        workload = physical_night(arguments.seed, arguments.small)
+        return physical_night(arguments.seed, arguments.small)
+    return standard_workload(arguments.name, arguments.seed, arguments.small)
+
+
+def chosen_workload(arguments: argparse.Namespace) -> Workload:
+    workload = named_workload(arguments)
     if arguments.plain or arguments.real:
         workload = made_plain(workload, all_real=arguments.real)
     if arguments.job:
@@ -178,10 +210,13 @@ def main() -> int:
     entries = generate(workload, arguments.seed)
     sweep = Sweep(workload.samples, arguments.seed) if workload.samples else None
     limit = Limit(arguments.limit * 1e9) if arguments.limit else zgemm_limit()
+    # The heavy night's faults are made from outside, and may be a power loss of all hosts.
+    patience = {"patience": 600} if arguments.name == "heavy" else {}
     # Closing the client ends the driver's threads, should the run be interrupted.
     with (
         open_cluster(arguments, workload) as cluster,
-        harrow.connect(cluster.addresses, cluster.token) as client,
+        harrow.connect(cluster.addresses, cluster.token, **patience) as client,
+        recorded(arguments.statuses, cluster.addresses, cluster.token),
     ):
         nodes = [node for node in client.nodes() if node.alive]
         status = StatusWatch(cluster.addresses, cluster.token)
@@ -191,7 +226,8 @@ def main() -> int:
         for report in last_words(run, cluster.logs):
             say(report)
         if arguments.time_table:
-            write_time_table(arguments.time_table, run, client, cluster.token, limit)
+            link_rate = arguments.link_rate and arguments.link_rate * 1e6
+            write_time_table(arguments.time_table, run, client, cluster.token, limit, link_rate)
 
     for failure in run.failures():
         say(f"FAILED: {failure}")
@@ -205,6 +241,10 @@ def main() -> int:
         "real": arguments.real,
         "symmetric": arguments.symmetric,
         "physical": arguments.physical,
+        "narrower": arguments.narrower,
+        "large": arguments.large,
+        "full_size": arguments.full_size,
+        "length": arguments.length,
         "only_jobs": arguments.job,
         "crowd": arguments.crowd,
         "verify": arguments.verify,

@@ -107,6 +107,7 @@ class Driver:
         pool = ThreadPoolExecutor(len(self._run.entries) + 1)
         with self._run.memory, self._run.status or contextlib.nullcontext():
             self._started, self._run.started_at = time.monotonic(), time.time()
+            say(f"began at {self._run.started_at:.1f}")  # For faults that are made from outside.
             futures = [pool.submit(self._see_through, entry) for entry in timed]
             crowd = [pool.submit(self._see_sweep_through, sweep)] if sweep else []
             while (faults or quick) and wait(futures, PROGRESS_POLL_SECONDS).not_done:

@@ -1,4 +1,4 @@
-"""Makes what the physical night lacks of its unit cells and its values. It uses only numpy.
+"""Makes what the physical and heavy nights lack of their cells and values. It uses only numpy.
 
     OMP_NUM_THREADS=1 python -m bench.record_physical [JOB ...]
 
@@ -14,17 +14,18 @@ import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import Any
 
+from .workloads.physical import night, wide
 from .workloads.physical.cells import VALUES_FILE, Classical, Evolved, cell_file
 from .workloads.physical.circuits import Evolution
 from .workloads.physical.free_fermions import free_amplitude, ising_partition_function
-from .workloads.physical.night import OPENED, SHAPES
 from .workloads.physical.simple_update import simple_update
 from .workloads.physical.state_vector import evolved_amplitudes
 from .workloads.physical.strips import Strip
 from .workloads.physical.transfer import swept_values
 from .workloads.problem import Scaled
 
-MOST_WORKERS = 4  # The widest strip takes 4 GB, and the others up to 2.
+SHAPES, OPENED = night.SHAPES | wide.WIDE_SHAPES, night.OPENED | wide.WIDE_OPENED
+MOST_WORKERS = 3  # The widest strips take 4 GB each.
 
 
 def make_cells(strip: Strip) -> None:

@@ -12,15 +12,19 @@ from .time_table import Hardware, TimedJob, time_table
 from .timesheets import read_timesheets
 
 
-def hardware_of(nodes: list[harrow.Node], limit: Limit) -> Hardware:
-    """Nodes that share a host share its cores, so only `limit` can tell their rate."""
+def hardware_of(nodes: list[harrow.Node], limit: Limit, link_rate: float | None) -> Hardware:
+    """Nodes that share a host share its cores, so only `limit` can tell their rate.
+
+    `link_rate` is a host's bytes a second. Without it, the nodes' own probe is trusted.
+    """
     hosts = len({node.host for node in nodes})
     measured = [node for node in nodes if node.rates.get("network_bytes_per_node")]
+    given = hosts * link_rate if link_rate else None
     if hosts == 1 or not measured:
-        return Hardware(len(nodes), limit.flops_per_second, None)
+        return Hardware(len(nodes), limit.flops_per_second, given)
     scale = len(nodes) / len(measured)
     flops = scale * sum(node.threads * node.rates["flops_per_core"] for node in measured)
-    links = scale * sum(node.rates["network_bytes_per_node"] for node in measured)
+    links = given or scale * sum(node.rates["network_bytes_per_node"] for node in measured)
     return Hardware(len(nodes), flops if hosts == len(nodes) else limit.flops_per_second, links)
 
 
@@ -40,7 +44,12 @@ def timed(entry: Entry, nodes: int) -> TimedJob:
 
 
 def write_time_table(
-    path: Path, run: Run, client: harrow.Client, token: str | None, limit: Limit
+    path: Path,
+    run: Run,
+    client: harrow.Client,
+    token: str | None,
+    limit: Limit,
+    link_rate: float | None = None,
 ) -> None:
     """The figures behind the table go beside it, as JSON."""
     nodes = [node for node in client.nodes() if node.alive]
@@ -48,7 +57,7 @@ def write_time_table(
     if not jobs:
         return
     sheets = read_timesheets(nodes, token, run.started_at)
-    hardware = hardware_of(nodes, limit)
+    hardware = hardware_of(nodes, limit, link_rate)
     path.write_text(time_table(jobs, sheets, hardware, run.status.seconds if run.status else []))
     figures = {
         "hardware": asdict(hardware),

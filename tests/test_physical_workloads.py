@@ -27,6 +27,7 @@ from bench.workloads.physical.simple_update import simple_update
 from bench.workloads.physical.state_vector import evolved_amplitudes
 from bench.workloads.physical.strips import Strip, strip_problem
 from bench.workloads.physical.transfer import swept_values
+from bench.workloads.physical.wide import WIDE_OPENED, WIDE_SHAPES
 from bench.workloads.problem import Problem
 from bench.workloads.standard import night
 
@@ -176,10 +177,12 @@ def test_the_physical_night_is_as_specified():
 def test_every_job_has_a_value_and_the_data_are_frozen():
     values = json.loads(VALUES_FILE.read_text())
     recipes = [recipe for small in (False, True) for recipe in physical_night(0, small).recipes]
-    assert set(values) == {r.shape.name(r.opened) for r in recipes if r.name in SHAPES}
+    names = {r.shape.name(r.opened) for r in recipes if r.name in SHAPES}
+    wide = {s.name(WIDE_OPENED.get(job, 0)) for job, shapes in WIDE_SHAPES.items() for s in shapes}
+    assert set(values) == names | wide
     files = sorted([VALUES_FILE, *FOLDER.glob("cells/*.npz"), *FOLDER.glob("j1j2/*.json")])
     digest = hashlib.sha256(b"".join(file.read_bytes() for file in files)).hexdigest()
-    assert digest[:16] == "765a735f49faaea4"
+    assert digest[:16] == "63e3a35b686f62b3"
 
 
 def test_an_unknown_job_is_refused_with_the_names_of_the_others():

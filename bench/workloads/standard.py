@@ -81,7 +81,7 @@ class Workload:
     recipes: list[Recipe]
     nodes: int
     memory: str
-    checkpoint_seconds: float = 5
+    checkpoint_seconds: float | None = 5  # None leaves the engine's default.
     # A busy node is killed as the work done passes each of these shares of the whole.
     kill_at: tuple[float, ...] = ()
     samples: int = 0  # Of a sweep of spin glasses, which is submitted at the start.

@@ -14,7 +14,7 @@ HEISENBERG = Evolved("xxz", 1)
 CRITICAL_FIELD = 3.04  # Of the Ising model on the square lattice.
 
 
-def _strips(
+def strips(
     kind: str, width: int, bond: int, lengths: tuple[int, int], *states: Source
 ) -> list[Strip]:
     return [Strip(Lattice(kind, width, length, (bond,)), *states) for length in lengths]
@@ -34,30 +34,30 @@ def _grids(rows: int, columns: int, steps: tuple[int, int], *angles: float) -> l
 
 # By name, each job's full and small shape.
 SHAPES: dict[str, Sequence[Strip | Evolution]] = {
-    "ground-d2": _strips("square", 13, 2, (26, 14), HEISENBERG),
-    "ground-d2-ising": _strips("square", 12, 2, (36, 14), Evolved("ising", CRITICAL_FIELD)),
-    "ground-d2-cylinder": _strips("cylinder", 11, 2, (44, 12), Evolved("paramagnet", 3.5)),
-    "ground-d2-honeycomb": _strips("honeycomb", 22, 2, (92, 16), HEISENBERG),
-    "ground-d3": _strips("square", 7, 3, (64, 10), HEISENBERG),
-    "ground-d3-cylinder": _strips("cylinder", 6, 3, (50, 8), Evolved("xxz", 1.5)),
-    "ground-d4": _strips("square", 5, 4, (100, 12), HEISENBERG),
-    "ground-d5": _strips("square", 4, 5, (176, 20), HEISENBERG),
-    "quench-d2": _strips("square", 12, 2, (50, 14), Evolved("paramagnet", CRITICAL_FIELD, 0.2)),
-    "quench-d3": _strips("square", 7, 3, (64, 10), Evolved("ising", CRITICAL_FIELD, 0.4)),
-    "quench-d3-honeycomb": _strips("honeycomb", 12, 3, (128, 16), Evolved("xxz", 0.5, 0.8)),
-    "quench-d4": _strips("square", 5, 4, (100, 12), Evolved("xxz", 1, 0.6)),
-    "quench-d4-cylinder": _strips("cylinder", 4, 4, (100, 12), Evolved("ising", 2, 0.6)),
-    "quench-d5": _strips("square", 4, 5, (176, 20), Evolved("xxz", 0.5, 0.8)),
-    "overlap-d2": _strips(
+    "ground-d2": strips("square", 13, 2, (26, 14), HEISENBERG),
+    "ground-d2-ising": strips("square", 12, 2, (36, 14), Evolved("ising", CRITICAL_FIELD)),
+    "ground-d2-cylinder": strips("cylinder", 11, 2, (44, 12), Evolved("paramagnet", 3.5)),
+    "ground-d2-honeycomb": strips("honeycomb", 22, 2, (92, 16), HEISENBERG),
+    "ground-d3": strips("square", 7, 3, (64, 10), HEISENBERG),
+    "ground-d3-cylinder": strips("cylinder", 6, 3, (50, 8), Evolved("xxz", 1.5)),
+    "ground-d4": strips("square", 5, 4, (100, 12), HEISENBERG),
+    "ground-d5": strips("square", 4, 5, (176, 20), HEISENBERG),
+    "quench-d2": strips("square", 12, 2, (50, 14), Evolved("paramagnet", CRITICAL_FIELD, 0.2)),
+    "quench-d3": strips("square", 7, 3, (64, 10), Evolved("ising", CRITICAL_FIELD, 0.4)),
+    "quench-d3-honeycomb": strips("honeycomb", 12, 3, (128, 16), Evolved("xxz", 0.5, 0.8)),
+    "quench-d4": strips("square", 5, 4, (100, 12), Evolved("xxz", 1, 0.6)),
+    "quench-d4-cylinder": strips("cylinder", 4, 4, (100, 12), Evolved("ising", 2, 0.6)),
+    "quench-d5": strips("square", 4, 5, (176, 20), Evolved("xxz", 0.5, 0.8)),
+    "overlap-d2": strips(
         "square", 11, 2, (140, 18), Evolved("ising", 2, 0.4), Evolved("ising", 2.2, 0.4)
     ),
-    "overlap-d3": _strips("square", 6, 3, (334, 36), HEISENBERG, Evolved("xxz", 1.5)),
-    "ipeps-d2": _strips("square", 10, 2, (200, 24), Published()),
-    "ipeps-d3": _strips("square", 7, 3, (64, 10), Published()),
-    "ipeps-d4": _strips("square", 5, 4, (100, 12), Published()),
-    "ising-critical": _strips("square", 24, 2, (166, 34), Classical(1)),
-    "ising-ordered": _strips("square", 22, 2, (182, 32), Classical(0.98)),
-    "potts-critical": _strips("square", 14, 3, (200, 28), Classical(1)),
+    "overlap-d3": strips("square", 6, 3, (334, 36), HEISENBERG, Evolved("xxz", 1.5)),
+    "ipeps-d2": strips("square", 10, 2, (200, 24), Published()),
+    "ipeps-d3": strips("square", 7, 3, (64, 10), Published()),
+    "ipeps-d4": strips("square", 5, 4, (100, 12), Published()),
+    "ising-critical": strips("square", 24, 2, (166, 34), Classical(1)),
+    "ising-ordered": strips("square", 22, 2, (182, 32), Classical(0.98)),
+    "potts-critical": strips("square", 14, 3, (200, 28), Classical(1)),
     "kicked-chain": _chains("ising", 26, 77, 1.2, 0.9),
     "kicked-crystal": _chains("ising", 25, 80, 0.8, 2.9),
     "kicked-chaotic": _chains("ising", 25, 54, 1.4, 1.3, 0.9),
