@@ -1,6 +1,7 @@
 #include "schedule/allocator/allocate.h"
 
 #include "schedule/allocator/admission.h"
+#include "schedule/allocator/arrivals.h"
 #include "schedule/allocator/coordinator_places.h"
 #include "schedule/allocator/draining.h"
 #include "schedule/allocator/expected_starts.h"
@@ -162,7 +163,7 @@ void prune(Applicant& job, const Nodes& nodes) {
 
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent,
-               const Verdicts& verdicts, const DiskUse& disk_used) {
+               const Verdicts& verdicts, const DiskUse& disk_used, const Planners& planners) {
   const std::optional<Nodes> all_draining = if_ledger_is_leaving(listed);
   const Nodes& live = all_draining ? *all_draining : listed;
   const Loan none;
@@ -196,9 +197,10 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
   do {
     sort_by_priority(jobs, capacity);
     hold_back_for_disks(jobs, capacity.nodes(), disk_used);
-    pool.emplace(jobs, capacity, allocator);
+    pool.emplace(jobs, capacity, allocator, planners);
   } while (!admit(jobs, capacity, *pool));
   share_out(jobs, capacity);
+  leave_room_for_arrivals(jobs, before, capacity.live(), planners);
   start_admitted(jobs, *pool, live);
   resize(jobs, capacity, *pool);
   make_offers(jobs, capacity);

@@ -5,7 +5,7 @@
 //   1. Drop from each loan the nodes that have died, failed the job, or been given back.
 //   2. Order the jobs (priority.h).
 //   3. Admit them at the fewest nodes that they need, with backfill and preemption (admission.h).
-//   4. Share out the other nodes (shares.h).
+//   4. Share out the other nodes (shares.h), with room for the jobs to come (arrivals.h).
 //   5. Tell the jobs for which another plan may be better (offers.h).
 //   6. Place coordinators, and estimate when the waiting jobs start (expected_starts.h).
 //
@@ -28,6 +28,7 @@ using Loans = std::map<JobId, Loan>;
 using Nodes = std::map<NodeId, LiveNode>;
 using FullDisks = std::set<NodeId>;
 using Verdicts = std::map<NodeRef, Standing>;  // On the nodes that are not sound: see health.h.
+using Planners = std::set<NodeId>;  // That are planning large submissions: see arrivals.h.
 
 // Of the allocator's own disk, which stands for all, since files are spread evenly. It is dear.
 using DiskUse = std::function<Bytes()>;
@@ -40,6 +41,7 @@ void prune(Applicant& job, const Nodes& nodes);
 // lease to repair. The coordinators of the `silent` jobs are replaced: see commit_watch.h.
 Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, const FullDisks& full,
                const NodeId& allocator, WallTime now, const std::set<JobId>& silent = {},
-               const Verdicts& verdicts = {}, const DiskUse& disk_used = {});
+               const Verdicts& verdicts = {}, const DiskUse& disk_used = {},
+               const Planners& planners = {});
 
 }  // namespace harrow::schedule

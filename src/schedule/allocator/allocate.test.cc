@@ -53,8 +53,8 @@ class Allocate : public testing::Test {
   void decide() {
     const Verdicts verdicts = health_.judge(queue_, loans_, nodes_, now_);
     loans_ = spare_wanted_nodes(wanted_, queue_, nodes_, loans_, now_, [&](const Nodes& nodes) {
-      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, verdicts,
-                      disk_used_);
+      return allocate(queue_, loans_, nodes, full_, NodeId{"n0000"}, now_, {}, verdicts, disk_used_,
+                      planners_);
     });
   }
 
@@ -75,12 +75,51 @@ class Allocate : public testing::Test {
   FullDisks full_;
   DiskUse disk_used_;
   std::set<NodeId> wanted_;
+  Planners planners_;
   Queue queue_;
   Loans loans_;
   HealthJudge health_;
   WallTime now_{};
   std::size_t named_ = 0;
 };
+
+TEST_F(Allocate, JobsThatWereSubmittedTogetherStartWithoutARecallAndSpareThePlanners) {
+  add_nodes(96);
+  for (int number = 40; number < 52; ++number) planners_.insert({fmt::format("n{:04}", number)});
+  while (!planners_.empty()) {
+    const std::string job = fmt::format("job-{}", planners_.size());
+    submit(job, job, 6, 64);
+    decide();
+    EXPECT_GE(held(job), 6u);
+    planners_.erase(planners_.begin());
+    for (const auto& [id, its] : loans_) {
+      EXPECT_TRUE(its.recalled.empty()) << job;
+      for (const Borrowed& one : its.nodes) EXPECT_FALSE(planners_.contains(one.node.id)) << job;
+    }
+    wait(Seconds{1});
+  }
+  std::size_t lent = 0;
+  for (const auto& [id, its] : loans_) lent += its.nodes.size();
+  EXPECT_EQ(lent, 96u);
+}
+
+TEST_F(Allocate, AJobLeavesNoRoomForItsOwnSubmission) {
+  add_nodes(32);
+  planners_ = {NodeId{"n0007"}};
+  submit("lone", "ann", 4, 32);
+  settle();
+  EXPECT_EQ(held("lone"), 32u);
+}
+
+TEST_F(Allocate, SubmissionsThatNeverEndKeepNodesIdleOnlyForAWhile) {
+  add_nodes(30);
+  planners_ = {NodeId{"n0007"}, NodeId{"n0008"}};
+  submit("lattice", "ann", 4, 30);
+  wait(Seconds{40});
+  EXPECT_EQ(held("lattice"), 10u);
+  wait(Seconds{6});
+  EXPECT_EQ(held("lattice"), 30u);
+}
 
 TEST_F(Allocate, AJobMakesWayWhileOneOfItsNodesIsWantedForPlanning) {
   add_nodes(5);

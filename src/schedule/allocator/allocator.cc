@@ -113,6 +113,12 @@ std::set<NodeId> Allocator::wanted_for_planning() {
   return submissions_ ? submissions_->wanted() : std::set<NodeId>{};
 }
 
+Planners Allocator::planning_large_jobs() {
+  const std::lock_guard lock(mutex_);
+  if (!submissions_) return {};
+  return submissions_->planning_large_jobs(Clock::now().time_since_epoch());
+}
+
 void Allocator::stand(std::stop_token stop) {
   pthread_setname_np(pthread_self(), "allocator");
   const hang_detection::WatchedThread watched(kMostCpuPerRound);
@@ -164,9 +170,10 @@ void Allocator::serve(std::stop_token stop) {
         health.judge(*queue, book.loans(), *nodes, Clock::now().time_since_epoch(),
                      std::bind_front(was_given_up, std::ref(ledger_)));
     const auto fewer = without_voters_hosts(*nodes, inputs.voters(), *queue, book.loans());
+    const Planners planners = planning_large_jobs();
     const auto allocate_among = [&](const Nodes& some) {
       return allocate(*queue, book.loans(), some, inputs.full_disks(), tenure.holder, wall_now(),
-                      silent, verdicts, disk_used);
+                      silent, verdicts, disk_used, planners);
     };
     const Loans loans =
         commits.cluster_is_closed()

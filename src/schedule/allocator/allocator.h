@@ -27,6 +27,7 @@ class Allocator {
   void stand(std::stop_token stop);
   void serve(std::stop_token stop);
   std::set<NodeId> wanted_for_planning();
+  Planners planning_large_jobs();
 
   Ledger& ledger_;
   Office office_;

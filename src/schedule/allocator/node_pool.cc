@@ -17,7 +17,8 @@ Haste haste_of(const Applicant& waiting) {
 
 }  // namespace
 
-NodePool::NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const NodeId& allocator)
+NodePool::NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const NodeId& allocator,
+                   const std::set<NodeId>& planners)
     : capacity_(capacity) {
   std::set<const LiveNode*> lent;
   std::map<std::string_view, double> busy_threads;
@@ -42,25 +43,28 @@ NodePool::NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const
   for (const auto& [id, node] : capacity.nodes()) {
     if (!lent.contains(&node)) idle.push_back(&node);
   }
-  offer_idle(std::move(idle), busy_threads, allocator);
+  offer_idle(std::move(idle), busy_threads, allocator, planners);
   unclaimed_ = offers_.size();
 }
 
-// The allocator's node comes last, and before it those on crowded hosts and those with much memory.
-// Nodes that are equally good go rack by rack, the emptiest first, so that a gang spans few.
+// Nodes that are planning come last, since a gang would slow their searches, or end them for want
+// of memory. Before them come the allocator's node, those on crowded hosts and those with much
+// memory. Nodes that are equally good go rack by rack, the emptiest first, so that a gang spans
+// few.
 void NodePool::offer_idle(NodeList idle, const std::map<std::string_view, double>& busy_threads,
-                          const NodeId& allocator) {
+                          const NodeId& allocator, const std::set<NodeId>& planners) {
   std::map<std::string_view, std::size_t> in_rack;
   for (const LiveNode* node : idle) ++in_rack[node->profile.rack];
   sort_by_key(idle, std::greater(), [&](const LiveNode* node) {
     return std::pair(in_rack[node->profile.rack], std::string_view(node->profile.rack));
   });
   std::map<std::string_view, double> threads = busy_threads;
-  std::multimap<std::tuple<bool, double, Bytes>, const LiveNode*> ranked;
+  std::multimap<std::tuple<bool, bool, double, Bytes>, const LiveNode*> ranked;
   for (const LiveNode* node : idle) {
     const NodeProfile& its = node->profile;
     const double crowding = (threads[its.host] += its.threads) / std::max(its.host_cores, 1u);
-    ranked.emplace(std::tuple(its.id == allocator, crowding, its.memory_cap), node);
+    ranked.emplace(
+        std::tuple(planners.contains(its.id), its.id == allocator, crowding, its.memory_cap), node);
   }
   std::size_t tier = 0;
   for (auto at = ranked.begin(); at != ranked.end(); ++at) {

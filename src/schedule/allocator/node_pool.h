@@ -2,6 +2,7 @@
 // are being given back, and those that running jobs hold beyond their needs.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "schedule/allocator/capacity.h"
@@ -13,7 +14,8 @@ using NodeList = std::vector<const LiveNode*>;
 class NodePool {
  public:
   // `jobs` must keep their places while it is used.
-  NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const NodeId& allocator);
+  NodePool(std::vector<Applicant>& jobs, const Capacity& capacity, const NodeId& allocator,
+           const std::set<NodeId>& planners);
 
   std::size_t size() const { return unclaimed_; }
   // Whether the job may be lent this node, wherever it is now.
@@ -42,7 +44,7 @@ class NodePool {
   };
 
   void offer_idle(NodeList idle, const std::map<std::string_view, double>& busy_threads,
-                  const NodeId& allocator);
+                  const NodeId& allocator, const std::set<NodeId>& planners);
   static bool is_saving_for_a_notice(const Offer& offer);
   auto cost(const Applicant& job, const Offer& offer) const;
   static void sort_by_rack(const Applicant& job, std::vector<Offer*>& offers);

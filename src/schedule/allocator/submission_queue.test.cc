@@ -72,6 +72,16 @@ class Submissions : public ::testing::Test {
   Seconds now_{100};
 };
 
+TEST_F(Submissions, OnlyOneThatIsPlannedForAWhileCountsAsALargeJob) {
+  start(8);
+  const std::uint64_t large = submit("ann");
+  pass(Seconds{1});
+  submit("bob");
+  EXPECT_EQ(queue_.planning_large_jobs(now_), Planners{turn(large).value().planner});
+  end(large);
+  EXPECT_EQ(queue_.planning_large_jobs(now_), Planners());
+}
+
 TEST_F(Submissions, ThoseSentToOneNodeArePlannedThereAndThenOnIdleNodes) {
   start(4);
   lend("job", {0, 1, 2}, 1);
