@@ -28,15 +28,16 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
   if (!dense_order.empty()) offer({dense_order});
   const auto is_mirrored = [&] { return best && !best->stem.charges.images.empty(); };
   std::uint64_t sweeps_of_sites = 0;
-  const auto sweep_sites = [&] {
-    offer(
-        sweep_for_sectors(network, options, {true, sweeps_of_sites++, kRepairsOfSweep}, deadline));
+  const auto offer_sweep = [&](SectorSweep sweep) {
+    for (SsaPath& path : sweeps_for_sectors(network, options, sweep, deadline))
+      offer({std::move(path), sweep.by_sites});
   };
+  const auto sweep_sites = [&] { offer_sweep({true, sweeps_of_sites++, kRepairsOfSweep}); };
   for (std::uint64_t number = 0; number < kSweeps && (number == 0 || is_in_doubt()); ++number) {
     if (is_norm) sweep_sites();
     if (!is_in_doubt() && (number > 0 || is_mirrored())) break;
     const std::size_t repairs = is_in_doubt() ? kRepairsOfSweep : 1;
-    offer(sweep_for_sectors(network, options, {false, number, repairs}, deadline));
+    offer_sweep({false, number, repairs});
   }
   // Only a sweep of whole sites has the mirror, so it mostly wins unless it was drawn badly.
   while (is_norm && options.environments.empty() && best && best->slicing.empty() &&

@@ -18,8 +18,11 @@ struct SectorSweep {
   std::size_t repairs = 1;   // Its most rounds of them.
 };
 
+// The sweep after its repairs, and also before them. A repair may make a branch, such as a corner
+// that is contracted by itself. A stem takes that piece by piece, and may then be 64 times as wide.
+//
 // It heeds no bound on memory, since it counts dense sizes. `options` must have a symmetry.
-SectorOrder sweep_for_sectors(const Network& network, const PlanOptions& options, SectorSweep sweep,
-                              const Deadline& deadline);
+std::vector<SsaPath> sweeps_for_sectors(const Network& network, const PlanOptions& options,
+                                        SectorSweep sweep, const Deadline& deadline);
 
 }  // namespace harrow

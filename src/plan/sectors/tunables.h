@@ -41,6 +41,8 @@ inline constexpr std::uint64_t kMostSweepsOfSites = 4;
 inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18,
                         kWorkPerOperandElement = 16;
 inline constexpr std::uint32_t kMostLeavesOfOperand = 256;
+// So a ket and its bra can each take in this many matrices. Any others are steps of the stem.
+inline constexpr std::size_t kMostMatricesOfKet = kMostLeavesOfOperand / 2 - 1;
 // The greedy order chooses among so many sites, and must beat the tree's own by this factor.
 inline constexpr std::size_t kSitesInView = 128;
 inline constexpr double kClearlyCheaper = 1.05;
