@@ -214,7 +214,7 @@ Forms::Job Forms::as_it_is_or_mirrored() {
       const Plan& plan = mirrored->plan;
       const double gain =
           std::sqrt(plain.work / plan.prediction.work * plain.flops / plan.prediction.flops);
-      if (plan.checks.assurance == assurance && plan.prediction.time < plain.time &&
+      if (plan.checks.assurance == assurance && is_faster(plan.prediction, plain, planning_) &&
           gain > kLeastGainOfMirror) {
         return mirrored;
       }

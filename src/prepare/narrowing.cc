@@ -2,19 +2,22 @@
 
 #include <algorithm>
 
+#include "base/version.h"
 #include "prepare/tunables.h"
 #include "tensor/narrow.h"
 
 namespace harrow {
 namespace {
 
-// Only a check in doubles measures the rounding, and no seal survives it.
+// Only a check in doubles measures the rounding, and no seal survives it. Format 9 has narrowed
+// no plan in sectors, and its nodes need not agree with these on the zeros that pad their pieces.
 bool can_narrow(const Plan& plan) {
   const Checks& checks = plan.checks;
   return checks.runs.size() >= kNarrowRuns && checks.runs[0] == Rounding::kPlain &&
          checks.runs[1] == Rounding::kPerturbed && !checks.audited &&
          !checks.goal.verify.has_value() && checks.goal.tolerance >= AccuracyGoal().tolerance &&
-         plan.program.environments.empty() && plan.program.sector_phases.empty();
+         plan.program.environments.empty() &&
+         (plan.program.sector_phases.empty() || active_format() >= 10);
 }
 
 // A second plan has its own copy of the leaves, and the narrow runs' sums stay while it runs.
@@ -54,9 +57,10 @@ void narrow_if_faster(PreparedJob& job, const Path& leaf_file, const Planning& p
     return;
   }
   const ClusterProfile profile = planning.profile_for(job.plan.gang_size);
-  const Seconds whole = job.plan.prediction.time;
+  const Prediction whole = job.plan.prediction;
   retime(job.plan, with_narrow_links(profile));
-  if (kLeastGainOfNarrowing * job.plan.prediction.time > whole) return retime(job.plan, profile);
+  if (!is_faster(job.plan.prediction, whole, planning, kLeastGainOfNarrowing))
+    return retime(job.plan, profile);
 
   job.if_in_doubt = {.exact = true};
   job.plan.checks.narrow = true;

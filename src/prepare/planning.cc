@@ -38,6 +38,11 @@ Planning with_share_of_disks(Planning planning, double share) {
   return planning;
 }
 
+bool is_faster(const Prediction& one, const Prediction& other, const Planning& planning,
+               double factor) {
+  return factor * one.time < other.time || (planning.share < 1 && factor * one.work < other.work);
+}
+
 // The search knows nothing of the disks. If they ask for a larger gang than it had in mind, the
 // blocks may be too few for that gang, and the same order is laid out again.
 Plan find_plan(const Network& network, PlanRequest request, const Planning& planning) {

@@ -59,6 +59,11 @@ PlanRequest with_symmetry(PlanRequest request, const Network& network,
 // For a job whose sums may take only this share of the disks.
 Planning with_share_of_disks(Planning planning, double share);
 
+// Whether `one` beats `other` by this factor. A job that shares the cluster cannot count on the
+// gang that would be best for it, so there less work is a gain too.
+bool is_faster(const Prediction& one, const Prediction& other, const Planning& planning,
+               double factor = 1);
+
 // These three throw Refused if the network does not fit. The last is the first two together.
 Plan find_plan(const Network& network, PlanRequest request, const Planning& planning);
 // Gives a plan its checks, its ranges and its times.
