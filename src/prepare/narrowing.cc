@@ -10,7 +10,7 @@ namespace harrow {
 namespace {
 
 // Only a check in doubles measures the rounding, and no seal survives it. Format 9 has narrowed
-// no plan in sectors, and its nodes need not agree with these on the zeros that pad their pieces.
+// no plan in sectors, and its nodes would send the zeros that pad their pieces.
 bool can_narrow(const Plan& plan) {
   const Checks& checks = plan.checks;
   return checks.runs.size() >= kNarrowRuns && checks.runs[0] == Rounding::kPlain &&

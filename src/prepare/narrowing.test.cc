@@ -72,7 +72,7 @@ TEST_F(Narrowing, AMirroredNormSendsAQuarterLessAndHasTheSameBitsOnAnyGang) {
   narrow_if_faster(job, leaves_.path, planning_);
   ASSERT_TRUE(job.plan.checks.narrow && job.if_in_doubt);
   const Outcome narrow = run(job.plan, 4);
-  EXPECT_LT(narrow.sent, 0.8 * whole.sent);
+  EXPECT_LT(narrow.sent, 0.78 * whole.sent);
   EXPECT_NEAR(narrow.value / whole.value, 1, 1e-12);
   for (const Rank gang : {1, 3}) EXPECT_EQ(run(job.plan, gang).value, narrow.value);
 }

@@ -60,10 +60,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
   for (std::uint64_t piece = 0; piece < pieces_per_block_; ++piece) {
     piece_places_[piece] = arriving(piece) * result_.pieces_per_block + within(piece);
   }
-  if (context.plan.checks.narrow && !phase.block_modes.empty() &&
-      phase.block_modes != result.block_modes) {
-    narrow_.emplace(piece_bytes(), thread_dither());
-  }
+  narrow_ = NarrowPieces::if_planned(context.plan, phase, thread_dither());
 
   piece_room_ = round_up(piece_bytes(), Pool::kGrain);
   const Bytes block_room = pieces_per_block_ * piece_room_;
@@ -101,11 +98,12 @@ void Exchange::narrow_if_planned(std::uint64_t block, std::span<Piece> pieces) c
   if (!narrow_) return;
   const BlockRange own = pieces_for(context_.rank, block);
   for (std::uint64_t i = 0; i < pieces.size(); ++i) {
+    const std::uint64_t number = block * pieces_per_block_ + i;
     NarrowPieces::note_in(pieces[i].magnitude);
     if (own.begin <= i && i < own.end) {
-      narrow_->round(pieces[i].elements, block * pieces_per_block_ + i);
+      narrow_->round(pieces[i].elements, bytes_to_send(number), number);
     } else {
-      narrow_->pack(pieces[i].elements, block * pieces_per_block_ + i);
+      narrow_->pack(pieces[i].elements, bytes_to_send(number), number);
     }
   }
 }
@@ -240,7 +238,7 @@ void Exchange::send_gathered() {
     const auto message = outgoing_.insert(outgoing_.end(), std::move(gathered));
     Transport::Buffers buffers{std::as_writable_bytes(std::span(message->magnitudes))};
     for (auto length = message->lengths.begin(); Allocation & piece : message->pieces) {
-      narrow_ ? narrow_->append_packed(buffers, piece)
+      narrow_ ? narrow_->append_packed(buffers, piece, *length++)
               : append_joined(buffers, std::views::transform(piece.stretches(), only_to_read),
                               *length++);
     }
@@ -284,7 +282,7 @@ void Exchange::receive(const Message& message) {
   for_each_piece(message, [&](Piece& piece, Piece&, std::uint64_t number) {
     const Bytes length = bytes_to_send(number);
     if (length < piece_bytes()) clear_from(piece.elements, length);
-    narrow_ ? narrow_->append_room(buffers, piece.elements)
+    narrow_ ? narrow_->append_room(buffers, piece.elements, length)
             : append_joined(buffers, piece.elements.writable(), length);
   });
   transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
@@ -294,7 +292,7 @@ void Exchange::receive(const Message& message) {
 void Exchange::on_arrival(const Message& message) {
   for_each_piece(message, [&](Piece& piece, Piece& first, std::uint64_t number) {
     piece.magnitude = first.magnitude;
-    if (narrow_) narrow_->unpack(piece.elements, number);
+    if (narrow_) narrow_->unpack(piece.elements, bytes_to_send(number), number);
   });
   context_.count_done(progress_by_receiving() / incoming_.size());
 }

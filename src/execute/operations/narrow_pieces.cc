@@ -64,6 +64,10 @@ void append(Transport::Buffers& buffers, Allocation& piece, Bytes begin, Bytes e
   });
 }
 
+std::uint64_t groups_in(Bytes length) {
+  return length / kWideGroupBytes;
+}
+
 template <typename Visit>
 void for_each_seed(std::uint64_t groups, Dither of_piece, Visit visit) {
   for (std::uint64_t group = 0; group < groups; ++group) {
@@ -74,38 +78,45 @@ void for_each_seed(std::uint64_t groups, Dither of_piece, Visit visit) {
 
 }  // namespace
 
-NarrowPieces::NarrowPieces(Bytes piece_bytes, Dither dither)
-    : piece_bytes_(piece_bytes),
-      groups_(piece_bytes / kWideGroupBytes),
-      dither_(dither.at(kPlaceOfDither)) {}
+NarrowPieces::NarrowPieces(Dither dither) : dither_(dither.at(kPlaceOfDither)) {}
 
-void NarrowPieces::pack(Allocation& piece, std::uint64_t number) const {
+std::optional<NarrowPieces> NarrowPieces::if_planned(const Plan& plan, const Phase& phase,
+                                                     Dither dither) {
+  if (!plan.checks.narrow || phase.block_modes.empty() ||
+      phase.block_modes == plan.program.values[phase.result].block_modes) {
+    return std::nullopt;
+  }
+  return NarrowPieces(dither);
+}
+
+void NarrowPieces::pack(Allocation& piece, Bytes length, std::uint64_t number) const {
   Cursor wide(piece), narrow(piece);
-  for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {
+  for_each_seed(groups_in(length), dither_.at(number), [&](std::uint64_t seed) {
     narrow.write(kNarrowGroupBytes, kernels_.narrow, wide.read(kWideGroupBytes), seed);
   });
 }
 
-void NarrowPieces::append_packed(Transport::Buffers& buffers, Allocation& piece) const {
-  append(buffers, piece, 0, groups_ * kNarrowGroupBytes);
-  append(buffers, piece, groups_ * kWideGroupBytes, piece_bytes_);
+void NarrowPieces::append_packed(Transport::Buffers& buffers, Allocation& piece,
+                                 Bytes length) const {
+  append(buffers, piece, 0, groups_in(length) * kNarrowGroupBytes);
+  append(buffers, piece, groups_in(length) * kWideGroupBytes, length);
 }
 
-void NarrowPieces::append_room(Transport::Buffers& buffers, Allocation& piece) const {
-  append(buffers, piece, groups_ * (kWideGroupBytes - kNarrowGroupBytes), piece_bytes_);
+void NarrowPieces::append_room(Transport::Buffers& buffers, Allocation& piece, Bytes length) const {
+  append(buffers, piece, groups_in(length) * (kWideGroupBytes - kNarrowGroupBytes), length);
 }
 
-void NarrowPieces::unpack(Allocation& piece, std::uint64_t number) const {
-  Cursor wide(piece), narrow(piece, groups_ * (kWideGroupBytes - kNarrowGroupBytes));
-  for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {
+void NarrowPieces::unpack(Allocation& piece, Bytes length, std::uint64_t number) const {
+  Cursor wide(piece), narrow(piece, groups_in(length) * (kWideGroupBytes - kNarrowGroupBytes));
+  for_each_seed(groups_in(length), dither_.at(number), [&](std::uint64_t seed) {
     wide.write(kWideGroupBytes, kernels_.widen, narrow.read(kNarrowGroupBytes), seed);
   });
 }
 
-void NarrowPieces::round(Allocation& piece, std::uint64_t number) const {
+void NarrowPieces::round(Allocation& piece, Bytes length, std::uint64_t number) const {
   Cursor from(piece), to(piece);
   GroupBytes narrow;
-  for_each_seed(groups_, dither_.at(number), [&](std::uint64_t seed) {
+  for_each_seed(groups_in(length), dither_.at(number), [&](std::uint64_t seed) {
     kernels_.narrow(from.read(kWideGroupBytes), narrow.data(), seed);
     to.write(kWideGroupBytes, kernels_.widen, narrow.data(), seed);
   });

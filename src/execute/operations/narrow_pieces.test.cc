@@ -28,7 +28,7 @@ Allocation write(Pool& pool, const Numbers& numbers) {
 Numbers rounded(const Numbers& numbers, std::uint64_t number) {
   Pool pool(0, 64 * KiB);
   Allocation piece = write(pool, numbers);
-  NarrowPieces(8 * numbers.size(), {}).round(piece, number);
+  NarrowPieces(Dither()).round(piece, 8 * numbers.size(), number);
   return read(piece, numbers.size());
 }
 
@@ -62,7 +62,7 @@ TEST(NarrowPieces, ANumberFarBelowTheLastPlaceGetsFullNoiseWithoutBias) {
   EXPECT_NEAR(with_next, 0, 0.02);
 }
 
-TEST(NarrowPieces, AScatteredPieceArrivesWithTheBitsOfOneThatStays) {
+TEST(NarrowPieces, AScatteredPieceArrivesWithTheBitsOfOneThatStaysAndNoPaddingIsSent) {
   std::mt19937_64 random(1);
   for (const std::size_t count : {1, 31, 32, 33, 243, 1000}) {
     Pool pool(0, 64 * KiB);
@@ -73,18 +73,22 @@ TEST(NarrowPieces, AScatteredPieceArrivesWithTheBitsOfOneThatStays) {
 
     Numbers given(count);
     for (double& number : given) number = std::normal_distribution()(random);
-    Allocation sent = write(pool, given), received = pool.allocate(8 * count);
-    const NarrowPieces pieces(8 * count, {});
+    Numbers padded = given;
+    padded.resize(count + count % 5 * 20);
+    Allocation sent = write(pool, padded), received = write(pool, Numbers(padded.size()));
+    const NarrowPieces pieces{Dither()};
     Transport::Buffers from, to;
-    pieces.pack(sent, 7);
-    pieces.append_packed(from, sent);
-    pieces.append_room(to, received);
+    pieces.pack(sent, 8 * count, 7);
+    pieces.append_packed(from, sent, 8 * count);
+    pieces.append_room(to, received, 8 * count);
     const auto bytes = from | std::views::join, room = to | std::views::join;
     ASSERT_EQ(std::ranges::distance(bytes), 8 * count - count / 32 * 62);
     ASSERT_EQ(std::ranges::distance(room), std::ranges::distance(bytes));
     std::ranges::copy(bytes, room.begin());
-    pieces.unpack(received, 7);
-    EXPECT_EQ(read(received, count), rounded(given, 7));
+    pieces.unpack(received, 8 * count, 7);
+    Numbers expected = rounded(given, 7);
+    expected.resize(padded.size());
+    EXPECT_EQ(read(received, padded.size()), expected);
   }
 }
 
