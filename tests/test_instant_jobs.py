@@ -1,6 +1,7 @@
 """A tiny job is contracted by the node that receives it, and is a job like any other afterwards."""
 
 import contextlib
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -36,6 +37,20 @@ def cluster():
             eventually(lambda: endless.status().state == "running")
             yield cluster
         assert_within_caps(watch)
+
+
+@pytest.mark.parametrize("entry", [0.1, 0.1 + 0.7j])
+def test_one_number_is_downloaded_only_if_the_reply_lacks_its_exact_bits(client, entry):
+    job = client.submit([np.full(2, entry)], ["i"], "")
+    with mock.patch.object(job, "_download", wraps=job._download) as download:
+        assert job.result().value == 2 * entry
+        assert download.call_count == 0
+        job._summary["number"][0] *= 1 + 2**-52
+        assert job.result().value == 2 * entry
+        assert download.call_count == 1
+    job.delete()
+    with pytest.raises(harrow.NotFound):
+        job.result()
 
 
 def test_it_is_done_when_it_is_accepted(client):

@@ -282,9 +282,14 @@ def test_a_transfer_that_moves_outlasts_a_failed_probe(method, monkeypatch):
     assert reply.content.endswith(b"!")
 
 
+def submit_vector(client: harrow.Client) -> harrow.Job:
+    """Its result is [3], which unlike a plain number must be downloaded."""
+    return client.submit([np.ones((1, 3))], ["ij"], "i")
+
+
 def test_a_large_download_is_awaited_only_while_its_node_shows_life(cluster, client, monkeypatch):
     monkeypatch.setattr(job_module, "SLOWEST_FETCH_BYTES_PER_SECOND", 8 / PATIENCE_SECONDS)
-    submitted, over, gave_up = client.submit(NETWORK), threading.Event(), []
+    submitted, over, gave_up = submit_vector(client), threading.Event(), []
 
     def silence() -> None:
         gave_up.append(not over.wait(PATIENCE_SECONDS / 2))
@@ -301,7 +306,7 @@ def test_a_large_download_is_awaited_only_while_its_node_shows_life(cluster, cli
 
 @pytest.mark.instant_and_queued
 def test_a_results_timeout_ends_the_search_for_a_node_that_sends_it(cluster, client):
-    submitted = client.submit(NETWORK)
+    submitted = submit_vector(client)
     submitted.wait()
     with (
         tunnel(cluster.addresses[0], b"/result", cut) as address,

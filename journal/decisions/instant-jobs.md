@@ -50,3 +50,18 @@ With the benchmarks' defaults, once, on 32 cores of a Zen 3:
 | a bystander's p99, beside 500 pollers and 200 listers | 200 ms | 27 ms |
 
 The pollers' own p99 was 180 ms, and the listers' 2.7 s. On five overloaded cores the bystander's was 332 ms. The figures of the problem are from other scripts and machines, and the changes were not timed apart.
+
+## The result without a download
+
+In format 9 a tiny job went from 46 to 55 ms. Timing each request showed a third one, `fetched=true`, which [`harrow down` needs](../bugs/F10-down-deleted-unfetched-results.md). It took 11 ms, the download 7, and the submission 45, on four busy cores.
+
+A job's status already has `number` and the result's checksum. So the client packs that number, and downloads only if the checksum differs. It also sends `fetched=true` on a connection that it keeps open.
+
+| 300 jobs each, in turn on one cluster of 32 nodes | median, ms |
+|---|---|
+| before | 71.9 |
+| no download | 65.8 |
+| and the open connection | 63.4 |
+
+Skipping the archive's check for `fetched=true` gained nothing, since a job that is archived skips it already. That was not committed.
+Sending the note in the background was not built: a script that ends at once would lose it. Most of what remains is the ledger, where each read asks three members in turn.

@@ -37,6 +37,17 @@ def _poll_period(waited: float) -> float:
     return min(max(POLL_SECONDS, waited * POLL_SHARE_OF_WAIT), LONGEST_POLL_SECONDS)
 
 
+def _is_result(content: bytes, summary: dict[str, Any]) -> bool:
+    return bool(hashlib.sha256(content).hexdigest() == summary["sha256"])
+
+
+def _content_in(summary: dict[str, Any]) -> bytes | None:
+    """A result of one number needs no download, if that number has the result's checksum."""
+    parts = summary.get("number") or []
+    content = np.array(parts, "<f8").tobytes()[: summary["bytes"]]
+    return content if parts and _is_result(content, summary) else None
+
+
 class Job:
     """The job lives in the cluster, whatever becomes of this object: see `Client.job`."""
 
@@ -83,9 +94,9 @@ class Job:
             if job["state"] != "done":
                 raise JobFailed(JobStatus.from_json(job))
             summary = dict(job["result"])
-        content = self._download(summary, deadline)
+        content = _content_in(summary) or self._download(summary, deadline)
         with contextlib.suppress(HarrowError, TimeoutError):  # Then `harrow down` merely keeps it.
-            self._read(0, fetched="true")
+            self._read(0, self._connection.habit, fetched="true")
         if summary.get("samples"):
             return read_samples(summary, content, self._structure, self._counting)
         if summary["environments"]:
@@ -100,6 +111,7 @@ class Job:
 
     def delete(self) -> None:
         """Cancels the job, and makes the cluster forget it and its result."""
+        self._summary = None
         attempts = itertools.count()
 
         def attempt(address: str, timeout: float) -> None:
@@ -168,7 +180,7 @@ class Job:
                 reply = self._connection.send_while_healthy(
                     "GET", address, path, probe_timeout=timeout, timeout=timeouts
                 )
-            if hashlib.sha256(reply.content).hexdigest() != summary["sha256"]:
+            if not _is_result(reply.content, summary):
                 raise Unavailable(f"{address}: the result does not match its checksum")
             return reply.content
 
