@@ -9,8 +9,8 @@
 namespace harrow::schedule {
 
 // A search gets its time in proportion to its job's run, so one that lasts this long is of a job
-// that will want many nodes.
-inline constexpr Seconds kLeastPlanningOfLargeJob{0.25};
+// that may want many nodes. The first job of a night was accepted 0.3 s after the next arrived.
+inline constexpr Seconds kLeastPlanningOfLargeJob{0.1};
 // A job leaves room only for this long after it was accepted, however many submissions follow.
 inline constexpr Seconds kLongestWaitForArrivals{45};
 // Further submissions may be on their way, or wait for a planner. Too few nodes cost only the job
