@@ -734,6 +734,14 @@ components:
             least_error_of_inexact: {type: [number, "null"], description: "The best of those, relative to itself. Null if it is infinite, or an older release made the result."}
             log2_error_of_inexact: {type: [number, "null"], description: Their largest absolute error.}
             log2_error_within_atol: {type: [number, "null"], description: "The largest absolute error of the problems that pass only by the atol. Null if there are none, or it is not known."}
+            within_atol:
+              type: [object, "null"]
+              description: Which problems pass only by the atol. If it is null, any may have `log2_error_within_atol`.
+              required: [listed, largest_unlisted, error_of_others]
+              properties:
+                listed: {type: array, items: {type: integer}, description: "The first 2,048 of them."}
+                largest_unlisted: {type: [number, "null"], description: "Null if all are listed. Otherwise none of the rest has a larger entry in the mantissa."}
+                error_of_others: {type: number, description: The worst relative error of the problems that pass by the tolerance.}
             one_is_no_zero: {type: boolean, description: "The checks have shown that some inexact problem is no zero, though it is faint. Only a job with precision `double` looks for that."}
             error_of_others: {type: [number, "null"], description: The worst relative error of the problems that pass.}
         samples:

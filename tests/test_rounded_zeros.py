@@ -20,8 +20,6 @@ def test_a_spectrum_in_doubles_comes_with_its_zeros(sites):
     assert_spectra_of_cosines(sites)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=harrow.Inexact, reason="a known issue: they are like small values"
-)
-def test_also_if_a_filter_makes_those_far_smaller():
-    assert_spectra_of_cosines(1000, decay=25)
+@pytest.mark.parametrize("sites, decay", [(256, 14), (500, 14), (1000, 25)])
+def test_also_if_a_filter_makes_those_far_smaller(sites, decay):
+    assert_spectra_of_cosines(sites, decay)

@@ -96,8 +96,8 @@ def test_each_problem_is_rounded_and_compared_by_its_own_error():
         assert (z[:3] == [Fraction(11, 4), 7, 10**18]).tolist() == [True, True, False]
 
 
-def beside_a_huge_zero(tensors):
-    left = np.array([[2.75, 0], [1e30, -1e30], [5, 0], [10**12, 1]])
+def beside_a_huge_zero(tensors, last=10**12):
+    left = np.array([[2.75, 0], [1e30, -1e30], [5, 0], [last, 1]])
     right = np.array([[1, 1], [0.3, 0.3], [1, 1], [1, 1]])
     arrays, inputs = (
         [left, right, *[np.ones(4)] * (tensors - 2)],
@@ -113,9 +113,23 @@ def test_a_zero_within_its_atol_spoils_no_comparison_of_the_others(tensors):
     assert (math.floor(z[0]), math.ceil(z[0]), math.ceil(-z[0])) == (2, 3, -2)
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: a job does not say which passed by atol")
-def test_nor_their_estimates():
-    assert beside_a_huge_zero(10)[0].error_estimate <= 2e-10
+@pytest.mark.parametrize("tensors", [2, 10])
+@pytest.mark.parametrize("last", [6, 10**12])
+def test_nor_their_estimates(tensors, last):
+    whole = beside_a_huge_zero(tensors, last)
+    for z in whole, pickle.loads(pickle.dumps(whole)):
+        assert z[0].error_estimate <= 2e-10 and z[1].error_estimate > 1
+        assert round(z[0]) == 3 and z[2].log() == pytest.approx(math.log(5))
+
+
+@pytest.mark.parametrize("precision, terms", [("double", 1e4), ("wide", 1e25)])
+def test_nor_if_there_are_more_such_zeros_than_a_job_lists(client, precision, terms):
+    left = np.random.default_rng(1).uniform(1, 2, (3000, 1)) * [terms, -terms]
+    left[[5, 2900]] = [0, 3.333]
+    right = np.full(left.shape, 0.3)
+    z = client.submit([left, right], ["bi", "bi"], "b", precision=precision, atol=1e3).result()
+    assert all(math.floor(z[k]) == 0 and z[k].error_estimate < 1e-10 for k in (5, 2900))
+    assert all(z[k].error_estimate >= 1 for k in range(0, 3000, 7))  # They are all zeros.
 
 
 @pytest.mark.parametrize("precision", ["double", "wide"])
@@ -195,7 +209,28 @@ def test_so_a_job_that_goes_wide_by_itself_is_within_its_estimate():
     assert abs(z.as_fraction() / exact / power_of_ten(12000.25) - 1) <= z.error_estimate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_the_floor_of_an_entry_beside_a_far_larger_one_is_not_the_next_whole_number():
-    rows = np.array([[1e14, 0.1], [0, 0.9]])
-    assert math.floor(harrow.contract([rows, np.ones(2)], ["ij", "j"], precision="double")[1]) == 0
+@pytest.mark.parametrize("sign", [1, -1])
+@pytest.mark.parametrize(
+    "precision, large, row",
+    [
+        ("double", 1e14, [0, 0.9]),
+        ("double", 1e13, [7, 0.99]),
+        ("double", 1e16, [1e10, 0.75]),
+        ("wide", 1e30, [1e10, 0.75]),
+        ("wide", 1e60, [1e20, 0.75]),
+    ],
+)
+def test_the_floor_of_an_entry_beside_a_far_larger_one_is_not_the_next_whole_number(
+    precision, large, row, sign
+):
+    rows = np.array([[large, 0.1], row])
+    z = harrow.contract([rows, np.full(2, sign)], ["ij", "j"], precision=precision)[1]
+    exact = sign * exactly(rows[1]).sum()
+    assert (math.floor(z), math.ceil(z)) == (math.floor(exact), math.ceil(exact))
+
+
+def test_but_a_count_that_noise_has_moved_is_whole_and_int_does_not_guess():
+    counts = harrow.Result(np.array([1e12, 12 - 1e-4, 11.9, 0.6]), 0, 2e-13, harrow.Stats())
+    assert math.floor(counts[1]) == int(counts[1]) == 12 and int(counts[3]) == 0
+    with pytest.raises(OverflowError, match="may be 12 or just short of it"):
+        int(counts[2])

@@ -58,6 +58,10 @@ def checked_result(
         if (within := found.get("log2_error_within_atol")) is not None:
             error = min(error, _figure(summary["tolerance"]) + rounding)
             shared = replace(shared, error_of_problems=error, log2_error_within_atol=within)
+        if which := found.get("within_atol"):
+            doubted = _listed(_sizes(shared), which["listed"], which["largest_unlisted"])
+            error = which["error_of_others"] + rounding
+            shared = replace(shared, error_of_problems=error, may_be_within_atol=doubted)
         if found["inexact"]:
             entries, losses = _with_verdicts(summary, shared)
         if low_parts:
@@ -170,25 +174,37 @@ def _by_problem(
     wide: LowParts, found: dict[str, Any], shared: Shared, entries: Entries | None
 ) -> LowParts:
     """Each problem that has passed has an error of its own size."""
-    relative = min(_figure(found["error_of_others"]), shared.error_of_problems)
+    which = found.get("within_atol")
+    relative = min(_figure((which or found)["error_of_others"]), shared.error_of_problems)
     of_both = replace(shared, error_of_problems=relative)
     errors = np.minimum(of_both.log2_noise_by_problem + wide.exp2, wide.log2_error)
     if entries:
         errors = np.where(inexact(entries), wide.log2_error, errors)
-    if shared.log2_error_within_atol > -math.inf:  # That error is a zero's, and not the others'.
-        relative = 0.0
+    if shared.log2_error_within_atol > -math.inf and not which:
+        relative = 0.0  # That error is a zero's, and not the others'.
     return replace(wide, log2_error=errors, relative_error=relative)
+
+
+def _sizes(shared: Shared) -> NDArray[Any]:
+    """Of each problem's largest entry in the mantissa."""
+    return np.asarray(np.abs(shared.mantissa).max(shared.own_axes, keepdims=True))
+
+
+def _listed(sizes: NDArray[Any], listed: list[int], largest_unlisted: float | None) -> Mask:
+    """The problems that may be on a job's list. If it was cut short, only the larger of the later
+    ones are known not to be."""
+    found = np.zeros(sizes.shape, bool)
+    found.flat[listed] = True
+    if largest_unlisted is not None:
+        found.flat[listed[-1] + 1 :] = sizes.flat[listed[-1] + 1 :] <= largest_unlisted
+    return found
 
 
 def _with_verdicts(summary: dict[str, Any], shared: Shared) -> tuple[Entries, Losses]:
     found, mantissa = summary["problems"], shared.mantissa
-    sizes = np.abs(mantissa).max(shared.own_axes, keepdims=True)
-    failed = np.zeros(sizes.shape, bool)
-    listed = found["listed"]
-    failed.flat[listed] = True
-    if found["inexact"] > len(listed):  # Of the later ones, only the larger are known to be sound.
-        limit = _figure(found.get("largest_unlisted"))
-        failed.flat[listed[-1] + 1 :] = sizes.flat[listed[-1] + 1 :] <= limit
+    sizes, listed = _sizes(shared), found["listed"]
+    limit = _figure(found.get("largest_unlisted")) if found["inexact"] > len(listed) else None
+    failed = _listed(sizes, listed, limit)
 
     log2_error = _figure(found["log2_error_of_inexact"])
     are_faint = log2_error - shared.exp2 < _LOG2_FAINT

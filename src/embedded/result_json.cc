@@ -9,6 +9,12 @@ namespace {
 
 using nlohmann::json;
 
+json within_atol_json(const WithinAtol& within) {
+  return {{"listed", within.listed},
+          {"largest_unlisted", within.largest_unlisted ? json(*within.largest_unlisted) : json()},
+          {"error_of_others", within.error_of_others}};
+}
+
 json problems_json(const Problems& problems, const JobStatus& job) {
   // A larger problem would meet the tolerance even with the worst error.
   const double beyond_doubt =
@@ -24,6 +30,7 @@ json problems_json(const Problems& problems, const JobStatus& job) {
           {"least_error_of_inexact", problems.least_error_of_inexact.value_or(INFINITY)},
           {"log2_error_of_inexact", problems.log2_error_of_inexact},
           {"log2_error_within_atol", problems.log2_error_within_atol.value_or(INFINITY)},
+          {"within_atol", problems.within_atol ? within_atol_json(*problems.within_atol) : json()},
           {"one_is_no_zero", problems.one_is_no_zero},
           {"error_of_others", problems.error_of_others}};
 }

@@ -126,6 +126,14 @@ struct Checks {
 // Why a result is inexact.
 enum class Inexactness { kNone, kCancellation, kUnderflow };
 
+// Which of a result's problems pass only by `atol`. The others do not have their error.
+struct WithinAtol {
+  std::vector<std::uint64_t> listed;  // The first of them.
+  // If there are more, none of those has a larger element in the mantissa.
+  std::optional<double> largest_unlisted;
+  double error_of_others = 0;  // The worst of the problems that pass by the tolerance.
+};
+
 // The verdicts on the problems that share a result: see execute/accuracy/problems.h.
 struct Problems {
   static constexpr std::size_t kFirstFields = 7;
@@ -143,6 +151,7 @@ struct Problems {
   std::optional<double> least_error_of_inexact;  // Over that problem's own largest element.
   std::optional<double> log2_error_within_atol;  // The worst of those that pass only by `atol`.
   bool one_is_no_zero = false;  // Of the inexact ones. Only `precision="double"` looks for that.
+  std::optional<WithinAtol> within_atol;  // Without it, any problem may be one of them.
 };
 
 // What a job of samples says of them together. Each has its own verdict in the result's file.

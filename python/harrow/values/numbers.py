@@ -24,6 +24,10 @@ _DEFAULT_FORMAT = ".6g"
 _TOO_FAR_APART = (
     "some entries are too far below the largest to share its exponent; index them first"
 )
+# A measured error is about 1,000 times the noise. So where it is below a unit, a count is this near
+# to its whole number, as only one in 500 other numbers is.
+_LOG2_SMALL_GAP = -10
+_LOG2_LAST_DIGITS = -49  # Relative: 8 to 16 last places of a double.
 _CACHES = ("_withheld", "_log2_scales")  # A pickle leaves them out.
 
 
@@ -277,7 +281,14 @@ class Numbers:
     def __int__(self) -> int:
         """As for a float, but a count of 12 that came out as 11.999999999999998 gives 12."""
         self._with_last_unit()
-        return int(self._whole_if_it_may_be())
+        number, log2_error = self._with_all_digits()
+        whole = int(self._whole_if_it_may_be())
+        if whole != round(number) and abs(number - round(number)) <= 2**log2_error:
+            raise OverflowError(
+                f"{self!r} may be {round(number)} or just short of it; use round() if it is a "
+                "count, and otherwise float() first"
+            )
+        return whole
 
     def __floor__(self) -> int:
         return math.floor(self._whole_if_it_may_be())
@@ -315,11 +326,17 @@ class Numbers:
         return number
 
     def _whole_if_it_may_be(self) -> float | Fraction:
+        """The error may be that of a far larger entry, so the gap must also look like rounding."""
         number, log2_error = self._with_all_digits()
         nearest = round(number)
-        if log2_error >= -1:  # Every number is that near to one, so only its own digits can tell.
-            log2_error = rule.LOG2_TOLERANCE + math.log2(max(abs(nearest), 1))
-        return nearest if abs(float(number - nearest)) <= 2 ** min(log2_error, 0) else number
+        log2_size = math.log2(max(abs(nearest), 1))
+        log2_tolerated = log2_size + rule.LOG2_TOLERANCE
+        if log2_error < -1:
+            log2_gap = min(log2_error, max(log2_tolerated, _LOG2_SMALL_GAP))
+        else:  # Every number is that near to a whole one, so only its own digits can tell.
+            log2_last_digits = -math.inf if self._low_parts else log2_size + _LOG2_LAST_DIGITS
+            log2_gap = min(log2_tolerated, max(log2_last_digits, _LOG2_SMALL_GAP), 0)
+        return nearest if abs(float(number - nearest)) <= 2**log2_gap else number
 
     def __array__(self, dtype: Any = None, copy: bool | None = None) -> NDArray[Any]:
         array = np.asarray(self.value, dtype=dtype)

@@ -31,6 +31,7 @@ class Shared:
     error_of_problems: float = math.inf
     # Those that pass only by an `atol` do not count for it, but have this absolute error at most.
     log2_error_within_atol: float = -math.inf
+    may_be_within_atol: Mask | bool = True  # By problem.
 
     @functools.cached_property
     def log2_noise(self) -> float:
@@ -51,7 +52,8 @@ class Shared:
         sizes = np.abs(self.mantissa).max(self.own_axes, keepdims=True, initial=0)
         with np.errstate(divide="ignore", invalid="ignore"):
             own = np.log2(sizes) + np.log2(self.error_of_problems)
-            own = np.maximum(own, self.log2_error_within_atol - self.exp2)
+            within = np.where(self.may_be_within_atol, self.log2_error_within_atol, -math.inf)
+            own = np.maximum(own, within - self.exp2)
             return np.fmin(own, self.log2_noise)
 
     def entries(self, select: Selection = np.asarray) -> Entries:

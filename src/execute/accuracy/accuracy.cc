@@ -275,6 +275,7 @@ Conclusion weigh_answer(const Plan& plan, std::uint32_t answer_run,
                        .error_of_others = INFINITY,
                        .log2_error_within_atol = whole->log2_error};
   } else if (has_sound_batch) {
+    whole->has_low_parts = wide::gives_low_parts(plan);
     conclusion.verdict = problems->weigh_each(evidence.front(), *whole);
     if (auto* next = std::get_if<NextRun>(&conclusion.verdict))
       next->doubt = "it passes as a whole, but not in each problem";
@@ -305,6 +306,30 @@ bool is_unexplained(const Checks& checks, const Conclusion& conclusion) {
       std::log2(kMargins[0] * running.rounding) + static_cast<double>(running.exp2);
   return accuracy && accuracy->inexactness == Inexactness::kCancellation &&
          (accuracy->log2_error > log2_explained || (checks.audited && running.unbalanced));
+}
+
+// A plan that nodes of format 9 may run has no gauge in a sweep or on its environments, and those
+// nodes add less noise to wide sums. So one check may repeat what the answer has lost.
+std::optional<NextRun> check_in_place_of_gauge(const Plan& plan,
+                                               const std::vector<std::uint32_t>& runs,
+                                               const AccuracyVerdict& verdict) {
+  const Checks& checks = plan.checks;
+  const Program& program = plan.program;
+  const auto* accuracy = std::get_if<Accuracy>(&verdict);
+  if (checks.gauges_every_kind || checks.loud_run == LoudRun::kNever || plan.sampling ||
+      !accuracy || accuracy->assurance != Assurance::kMeasured) {
+    return std::nullopt;
+  }
+  const bool is_at_risk = !program.readings.empty() ||  // Some may pass, though others fail.
+                          (accuracy->inexactness == Inexactness::kNone &&
+                           (!program.environments.empty() || is_wide(program.element)));
+  std::size_t wanted = is_at_risk ? kChecksWithoutGauge : 0;
+  for (std::uint32_t run = 0; run < checks.runs.size() && wanted > 0; ++run) {
+    if (checks.runs[run] != Rounding::kPerturbed) continue;
+    if (std::ranges::count(runs, run) == 0) return NextRun{run, "its checks have no gauge"};
+    --wanted;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -397,6 +422,8 @@ Conclusion conclude(const Plan& plan, const std::vector<std::uint32_t>& further_
     return {std::move(first.summary), *proved};
   if (const auto certified = certified_accuracy(plan, first.summary); certified && runs.size() == 1)
     return {std::move(first.summary), *certified};
+  if (const auto next = check_in_place_of_gauge(plan, runs, first.verdict))
+    return {std::move(first.summary), *next};
   // A bounded answer that failed its audit has been enclosed. The upper side takes its place.
   if (plan.checks.assurance == Assurance::kBounded && plan.checks.audited &&
       first.summary.running.unbalanced && std::holds_alternative<Accuracy>(first.verdict)) {

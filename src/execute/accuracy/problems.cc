@@ -43,6 +43,22 @@ bool is_beyond_rounded_entries(double ratio, double share) {
   return ratio < kLeastNoiseOfRoundedZero && ratio * share < kLeastNoiseOfOrdinaryTerms;
 }
 
+// Names a problem while the list has room, and afterwards notes only its size.
+template <typename List>
+void add_to(List& list, std::uint64_t problem, double log2_largest) {
+  if (list.listed.size() < kMostListedProblems) return list.listed.push_back(problem);
+  const double above = std::exp2(log2_largest + 1);  // It was rounded down, by far less than one.
+  list.largest_unlisted = std::max(list.largest_unlisted.value_or(0), above);
+}
+
+// The ratio that is usual among so many failed problems, whose ratios have that sum of logarithms.
+// Where most have a digit, rounded entries have left those, and only a far better one stands out.
+double usual_ratio(std::uint64_t problems, double log2_product) {
+  if (problems < kLeastProblemsWithUsualDigits) return 1;
+  const double mean = std::exp2(log2_product / static_cast<double>(problems));
+  return mean < kMostRatioOfUsualDigits ? std::max(mean, kLeastNoiseOfRoundedZero) : 1;
+}
+
 std::optional<NextRun> next_perturbed_run(const Checks& checks, const Evidence& evidence) {
   if (std::ranges::count(checks.runs, Rounding::kShifted) > 0) return std::nullopt;
   for (std::uint32_t run = 0; run < checks.runs.size(); ++run) {
@@ -151,7 +167,10 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
   };
   Evidence evidence = of_whole;
   Problems found{.axes = checks_.problem_axes};
-  double least_ratio = INFINITY, log2_largest_inexact = -INFINITY;
+  WithinAtol within;
+  Checks without_atol = checks_;
+  without_atol.goal.atol = 0;
+  double least_ratio = INFINITY, log2_product_of_ratios = 0, log2_largest_inexact = -INFINITY;
   for (std::uint64_t problem = 0; problem < problems_; ++problem) {
     const Record own = record(problem);
     const double size =
@@ -177,20 +196,26 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
     const auto& accuracy = std::get<Accuracy>(verdict);
     if (accuracy.inexactness == Inexactness::kNone) {
       found.error_of_others = std::max(found.error_of_others, accuracy.error_estimate);
-      if (!(accuracy.error_estimate <= checks_.goal.tolerance)) {
+      if (accuracy.error_estimate <= checks_.goal.tolerance) {
+        within.error_of_others = std::max(within.error_of_others, accuracy.error_estimate);
+      } else {
+        // The running estimate is that of the largest terms, which may be a zero's. Whoever asks
+        // for all digits gets the checks that overrule it, as without an `atol`.
+        if (whole.has_low_parts) {
+          const AccuracyVerdict strict = weigh(without_atol, evidence);
+          if (const auto* next = std::get_if<NextRun>(&strict)) return *next;
+        }
+        add_to(within, problem, own.log2_largest);
         found.log2_error_within_atol =
             std::max(found.log2_error_within_atol.value_or(-INFINITY), accuracy.log2_error);
       }
       continue;
     }
-    if (found.inexact++ < kMostListedProblems) {
-      found.listed.push_back(problem);
-    } else {  // Its logarithm was rounded down, by far less than one.
-      const double above = std::exp2(static_cast<double>(own.log2_largest) + 1);
-      found.largest_unlisted = std::max(found.largest_unlisted.value_or(0), above);
-    }
+    ++found.inexact;
+    add_to(found, problem, own.log2_largest);
     if (!evidence.distances.empty()) {
       const double ratio = evidence.distances.front() / evidence.largest;
+      log2_product_of_ratios += std::log2(std::fmax(std::fmin(ratio, 1), 0x1p-53));
       if (is_beyond_rounded_entries(ratio, power(own.log2_largest) / of_whole.largest))
         least_ratio = std::min(least_ratio, ratio);
     }
@@ -206,11 +231,13 @@ AccuracyVerdict ProblemEvidence::weigh_each(const Evidence& of_whole, Accuracy w
   if (checks_.goal.precision == Precision::kDouble && found.cause == Inexactness::kCancellation &&
       power(log2_largest_inexact) <= checks_.goal.tolerance * of_whole.largest) {
     const std::size_t made = of_whole.distances.size();
+    least_ratio /= usual_ratio(found.inexact, log2_product_of_ratios);
     found.one_is_no_zero = is_beyond_luck(found.inexact, least_ratio, made);
     if (!found.one_is_no_zero && is_beyond_luck(found.inexact, least_ratio, made + 1)) {
       if (const std::optional<NextRun> next = next_perturbed_run(checks_, of_whole)) return *next;
     }
   }
+  if (!within.listed.empty()) found.within_atol = std::move(within);
   whole.problems = std::move(found);
   return whole;
 }

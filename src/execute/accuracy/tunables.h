@@ -66,6 +66,14 @@ inline constexpr double kChanceOfLuckyZeros = 0x1p-13;
 // zero's noise over the largest problem.
 inline constexpr double kLeastNoiseOfRoundedZero = 0x1p-10;
 inline constexpr double kLeastNoiseOfOrdinaryTerms = 0x1p-63;
+// The checks of true zeros differ from them by over half their size, in the geometric mean. So many
+// of them are not below the second by luck.
+inline constexpr std::uint64_t kLeastProblemsWithUsualDigits = 32;
+inline constexpr double kMostRatioOfUsualDigits = 0x1p-2;
+
+// A check without a gauge repeats a contrived loss up to once in 12 times, and so many do about
+// once in 2,000.
+inline constexpr std::size_t kChecksWithoutGauge = 3;
 
 // A job's record names so many of its inexact problems. If there are more, clients doubt all that
 // follow the last one named.
