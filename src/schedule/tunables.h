@@ -291,6 +291,9 @@ inline constexpr Seconds kPatienceForLostNodes{20};
 inline constexpr Seconds kLongestWaitAfterRefusal{3600};
 // A job that has gone back to a plan for more nodes keeps the one for fewer at least this long.
 inline constexpr Seconds kTimeToTrustNodes{600};
+// Before a plan is dropped, the holders of its successor's sums are asked for so many in each
+// round. Each reads its copy, and the same thread has other work.
+inline constexpr std::size_t kSumsToConfirmAtOnce = 64;
 // A request that fails is repeated after a pause, which doubles up to this.
 inline constexpr Seconds kLongestPauseInAsking{30};
 // A job that has begun makes way for the planning of submissions for at most this long. That covers

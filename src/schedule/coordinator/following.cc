@@ -48,7 +48,8 @@ void Coordinator::follow_cluster() {
   if (job_.progress.need) return withdraw_if_needless();
   if (job_.stopping_since) return go_on_stopping();
   if (!loan.fitting_plans.empty() && job_.now - fitting_since_ >= patience_to_go_back(record_)) {
-    const double left = std::min(book_.share_left(job_.shape), share_not_computed());
+    const double left =
+        std::min(book_.share_left(job_.shape, saved_.absent()), share_not_computed());
     if (go_back(attempt_with(left).time_left())) return;
   }
   if (loan.offer.nodes == 0) return;
@@ -149,23 +150,56 @@ bool Coordinator::go_back(Seconds to_beat) {
   return true;
 }
 
-// Only by work that the ledger holds already.
+std::vector<std::uint64_t> Coordinator::sums_to_confirm() const {
+  std::vector<std::uint64_t> tasks;
+  TaskSet rest = unconfirmed_sums_.value_or(TaskSet{});
+  while (!rest.empty() && tasks.size() < kSumsToConfirmAtOnce) tasks.push_back(rest.take_first());
+  return tasks;
+}
+
+void Coordinator::on_sums_asked_for(const std::vector<std::uint64_t>& tasks,
+                                    const std::map<std::uint64_t, bool>& are_held, Seconds now) {
+  if (over_ || has_concluded() || !unconfirmed_sums_) return;
+  job_.now = now;
+  std::vector<std::uint64_t> out_of_reach;
+  for (const std::uint64_t task : tasks) {
+    if (!unconfirmed_sums_->contains(task)) continue;
+    unconfirmed_sums_->erase(task);
+    if (!are_held.contains(task) || !are_held.at(task)) out_of_reach.push_back(task);
+  }
+  // Once all are committed, it is for the gang that adds them up to say which it lacks.
+  if (!out_of_reach.empty() && all_committed()) return unconfirmed_sums_.reset();
+  set_sums_aside(out_of_reach);
+  write_within({});
+  staff();
+}
+
+// Only by work that the ledger holds already. Nothing reads a sum before the job's end, so the
+// holders are asked for theirs before a plan is dropped.
 void Coordinator::settle_kept_plans(Snapshot& snapshot) {
   std::vector<Attempt>& kept = job_.progress.kept;
   if (kept.empty() || book_.has_waiting_checkpoints() || !unasked_.empty()) return;
-  const double unsaved = book_.share_left(job_.shape);
   if (going_back_to_) {
     if (book_.waiting_sums() > 0) return;
+    const double unsaved = book_.share_left(job_.shape, saved_.absent());
     snapshot.going_back =
         going_back(record_, attempt_with(unsaved), *going_back_to_, snapshot.progress);
     return;
   }
-  const Attempt present = attempt_with(std::max(unsaved, share_not_computed()));
-  std::erase_if(kept, [&](const Attempt& other) {
+  const Attempt present = attempt_with(
+      std::max(book_.share_left_within_reach(job_.shape, saved_.absent()), share_not_computed()));
+  const auto is_overtaken = [&](const Attempt& other) {
     // A later plan is for fewer nodes, and those that have returned may leave again.
     const bool may_be_needed =
         other.following.key_offset > key_offset() && job_.now - claimed_at_ < kTimeToTrustNodes;
-    if (may_be_needed || !present.has_overtaken(other)) return false;
+    return !may_be_needed && present.has_overtaken(other);
+  };
+  if (std::ranges::none_of(kept, is_overtaken)) return unconfirmed_sums_.reset();
+  if (!unconfirmed_sums_) unconfirmed_sums_ = book_.done();
+  if (!unconfirmed_sums_->empty()) return;
+  unconfirmed_sums_.reset();
+  std::erase_if(kept, [&](const Attempt& other) {
+    if (!is_overtaken(other)) return false;
     spdlog::info("job {}: it has overtaken its plan for {} nodes, and drops that", job_.id,
                  other.following.planned_for);
     dropping_overtaken(job_.id, other, present, snapshot.dropping);

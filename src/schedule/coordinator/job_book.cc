@@ -91,8 +91,20 @@ bool JobBook::all_committed(std::uint64_t tasks) const {
   return sums_in_flight_ == 0 && sums_aside_.empty() && done_.size() == tasks;
 }
 
-double JobBook::share_left(const JobShape& shape) const {
-  return schedule::share_left(shape, done_, manifests_);
+double JobBook::share_left(const JobShape& shape, const AbsentHolders& away) const {
+  TaskSet sums = done_;
+  for (const std::uint64_t task : sums_aside_) {
+    if (!away.contains(task)) sums.erase(task);
+  }
+  return schedule::share_left(shape, sums, manifests_);
+}
+
+double JobBook::share_left_within_reach(const JobShape& shape, const AbsentHolders& away) const {
+  TaskSet sums = done_;
+  for (const std::uint64_t task : sums_aside_) sums.erase(task);
+  Manifests manifests = manifests_;
+  std::erase_if(manifests, [&](const auto& one) { return away.contains(one.second.id); });
+  return schedule::share_left(shape, sums, manifests);
 }
 
 std::vector<const Manifest*> JobBook::checkpoints(std::uint64_t slot) const {

@@ -9,6 +9,7 @@
 #include <deque>
 #include <set>
 
+#include "schedule/coordinator/absent_holders.h"
 #include "schedule/coordinator/claim.h"
 
 namespace harrow::schedule {
@@ -54,7 +55,11 @@ class JobBook {
   std::size_t waiting_sums() const { return waiting_sums_.size(); }
   bool all_committed(std::uint64_t tasks) const;
 
-  double share_left(const JobShape& shape) const;
+  const TaskSet& done() const { return done_; }
+  // A sum that is set aside does not count, unless it is only `away`, and so may come back.
+  double share_left(const JobShape& shape, const AbsentHolders& away) const;
+  // Nor does what is away.
+  double share_left_within_reach(const JobShape& shape, const AbsentHolders& away) const;
 
   std::vector<const Manifest*> checkpoints(std::uint64_t slot) const;  // The furthest first.
   const Manifest* find_checkpoint(const CheckpointId& id) const;

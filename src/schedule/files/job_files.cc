@@ -545,17 +545,23 @@ std::map<std::uint64_t, bool> JobFiles::ask_for_sums(const std::vector<std::uint
   if (tasks.empty()) return {};
   std::vector<std::string> keys;
   for (const std::uint64_t task : tasks) keys.push_back(job_keys::sum_blob(job_, number_of(task)));
-  const std::vector<BlobRecord> records = read_records(keys);
-  std::set<NodeId> ids;
-  for (const BlobRecord& record : records) ids.insert(record.holders.begin(), record.holders.end());
-  const std::vector<Peer> present = call_roll(parts_.client, live_among(ids), stop_).present;
+  const Reads entries = with_retries(stop_, [&] { return parts_.ledger.get_all(keys); });
   std::map<std::uint64_t, bool> known;
+  std::map<std::uint64_t, BlobRecord> records;
+  std::set<NodeId> ids;
   for (std::size_t i = 0; i < tasks.size(); ++i) {
-    const HoldersWord word =
-        parts_.blobs.ask_holders(stored_blob(job_, records[i]), present, stop_);
-    if (!word.confirmed.empty() || word.lacking.size() == records[i].holders.size()) {
-      known[tasks[i]] = !word.confirmed.empty();
+    if (const auto record = decode_entry<BlobRecord>(entries[i])) {
+      ids.insert(record->holders.begin(), record->holders.end());
+      records[tasks[i]] = *record;
+    } else {
+      known[tasks[i]] = true;
     }
+  }
+  const std::vector<Peer> present = call_roll(parts_.client, live_among(ids), stop_).present;
+  for (const auto& [task, record] : records) {
+    const HoldersWord word = parts_.blobs.ask_holders(stored_blob(job_, record), present, stop_);
+    if (!word.confirmed.empty() || word.lacking.size() == record.holders.size())
+      known[task] = !word.confirmed.empty();
   }
   return known;
 }

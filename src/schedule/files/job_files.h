@@ -131,8 +131,8 @@ class JobFiles {
   CaptureHealth ask_for_shards(const Manifest& first_placed, std::set<NodeId>& silent);
   // Whether a holder has checked its copy of the input with this key.
   bool is_held(const std::string& key);
-  // By task: true if a holder has checked its copy of the sum, and false if all answer that they
-  // have none. Those of which neither is known are left out.
+  // By task: true if the sum is in the ledger itself or a holder has checked its copy, and false if
+  // all answer that they have none. Those of which neither is known are left out.
   std::map<std::uint64_t, bool> ask_for_sums(const std::vector<std::uint64_t>& tasks);
 
  private:

@@ -198,6 +198,8 @@ double Checker::share_left(const Work& work) const {
     furthest[slot] = std::max(furthest[slot], steps);
   }
   double saved = work.slices_committed * work.shape.slice_steps;
+  for (const std::uint64_t task : work.lost)
+    saved -= slices_of(work.shape, task) * work.shape.slice_steps;
   for (const auto& [slot, steps] : furthest) saved += steps;
   return 1 - saved / work.shape.steps();
 }

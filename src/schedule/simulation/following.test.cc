@@ -189,6 +189,34 @@ TEST(FollowingTheCluster, NodesThatComeAndGoCostTheFreshPlanNoneOfItsWork) {
   });
 }
 
+// The fresh plan is nearly half done when the nodes return, without any sum of the old one.
+TEST(FollowingTheCluster, SumsThatAreLostOrOutOfReachOvertakeNoKeptPlan) {
+  bool are_lost = false;
+  for_each_scene(2, [&](Scene& scene) {
+    are_lost = !are_lost;
+    scene.keeps_work = false;
+    scene.slices = 64;
+    scene.job = scene.submit(kNodes - 2, kNodes, Seconds{3000}, {.can_go_on = false});
+    ASSERT_TRUE(scene.within(1e4, [&] { return scene.seen().progress.fraction_done > 0.7; }));
+    scene.lose_all_but(kNodesLeft);
+    for (const std::uint64_t task : scene.seen().committed) {
+      are_lost ? scene.cluster.lose_sum(scene.job, task)
+               : scene.cluster.hide_sum(scene.job, task, 10 * kForEver);
+    }
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().plans == 2; }));
+    const std::uint64_t fresh = scene.seen().following.key_offset;
+    const auto fresh_share = [&] {
+      return 1.0 * scene.seen().committed.size() / scene.seen().shape.tasks();
+    };
+    ASSERT_TRUE(scene.within(1e4, [&] { return fresh_share() > 0.45; }));
+    scene.bring_back();
+    ASSERT_TRUE(scene.within(60, [&] { return scene.seen().following.key_offset == 0; }));
+    scene.pass(schedule::kTimeToTrustNodes + Seconds{100});
+    EXPECT_TRUE(scene.seen().following.key_offset == fresh || scene.seen().kept.contains(fresh));
+    scene.expect_done();
+  });
+}
+
 TEST(FollowingTheCluster, WorkThatIsDeletedBeforeItIsOvertakenIsCaught) {
   for_each_scene(1, [](Scene& scene) {
     scene.strand();

@@ -186,11 +186,19 @@ void Cluster::look_for_holders(CoordinatorShell& shell) {
     }
     if (const Healths healths = members_.healths_of(it.unproven()); !healths.empty())
       it.on_health(healths, now);
-    for (const std::uint64_t task : missing.sums) {
-      const auto away = job.away_until.find(task);
-      if (away != job.away_until.end() && away->second > now) continue;
-      job.lost.contains(task) ? it.on_sum_gone(task, now) : it.on_sum_back(task, now);
-    }
+    const auto ask_for_sums = [&](const std::vector<std::uint64_t>& tasks) {
+      std::map<std::uint64_t, bool> are_held;
+      for (const std::uint64_t task : tasks) {
+        const auto away = job.away_until.find(task);
+        if (away == job.away_until.end() || away->second <= now)
+          are_held[task] = !job.lost.contains(task);
+      }
+      return are_held;
+    };
+    for (const auto& [task, is_held] : ask_for_sums(missing.sums))
+      is_held ? it.on_sum_back(task, now) : it.on_sum_gone(task, now);
+    if (const std::vector<std::uint64_t> sums = it.sums_to_confirm(); !sums.empty())
+      it.on_sums_asked_for(sums, ask_for_sums(sums), now);
   });
 }
 
