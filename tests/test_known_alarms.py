@@ -95,7 +95,7 @@ def test_wide_arithmetic_gives_a_squared_distance_that_has_lost_18_digits():
     assert float(harrow.contract(difference.H & difference)) == pytest.approx(1e-18, 1e-5, abs=0)
 
 
-@pytest.mark.parametrize("qubits", [4, pytest.param(5, marks=known_issue(harrow.Inexact))])
+@pytest.mark.parametrize("qubits", [4, 5, 6])
 def test_a_fractional_power_of_a_wide_gate_may_be_repeated_hundreds_of_times(qubits):
     layer, step = QuantumCircuit(qubits), QuantumCircuit(qubits)
     layer.rx(0.7, range(qubits))

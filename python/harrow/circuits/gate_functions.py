@@ -20,7 +20,7 @@ from scipy.sparse.csgraph import connected_components
 from .gates import DOUBT_OF_ROUNDING, LAST_BIT, ROUNDING, Gate
 
 _MOST_ROWS_WITHOUT_BLAS = 128  # Long doubles have none, so their products are slow.
-MOST_ROWS_IN_LONG_DOUBLES = 16  # Each copy of such a gate takes memory of its own.
+_MOST_ROWS_IN_LONG_DOUBLES = 16  # Each copy of such a gate takes memory of its own.
 _LEADING_BITS = 25  # Two such numbers multiply exactly in a double, and leave room for their sum.
 _VARIANCE_FOR_EACH_TERM = 1 / 32  # Of a long sum, in squared roundings of its terms' total size.
 _DENSEST_SPARSE_MATRIX = 1 / 16  # Beyond this share of its entries, BLAS is the faster.
@@ -49,7 +49,7 @@ class Computed:
 
     def as_gate(self, qubits: list[int]) -> Gate:
         """With no doubt about an entry that is right to its last bit."""
-        is_small = len(self.matrix) <= MOST_ROWS_IN_LONG_DOUBLES
+        is_small = len(self.matrix) <= _MOST_ROWS_IN_LONG_DOUBLES
         matrix = self.matrix if is_small else self.matrix.astype(complex)
         errors = SAFETY * _rounding_of(self.matrix) * np.sqrt(self.variance)
         sizes = _sizes(matrix)
@@ -109,7 +109,7 @@ def evolution(hamiltonian: np.ndarray, time: float) -> Computed:
 
 
 def fractional_power(unitary: Computed, power: float) -> Computed:
-    """On qiskit's branch, which gives the eigenvalue -1 the angle pi."""
+    """Of long doubles. On qiskit's branch, which gives the eigenvalue -1 the angle pi."""
     from qiskit.quantum_info import Operator
 
     offset = unitary.matrix - np.eye(len(unitary.matrix))
@@ -122,8 +122,7 @@ def fractional_power(unitary: Computed, power: float) -> Computed:
     error *= _condition_of_power(doubles, power)
     _, groups = connected_components(unitary.variance + np.abs(doubles) > 0, directed=False)
     connected = groups[:, None] == groups
-    found = _long_power(unitary.matrix, power) if unitary.matrix.dtype == np.clongdouble else None
-    if found is None:
+    if (found := _long_power(unitary.matrix, power)) is None:
         found = Operator(doubles).power(power).data
     return Computed(found * connected, error**2 * connected)
 
@@ -131,8 +130,8 @@ def fractional_power(unitary: Computed, power: float) -> Computed:
 def _long_power(unitary: np.ndarray, power: float) -> np.ndarray | None:
     """Corrects a Schur form in doubles to first order. None unless the matrix is unitary."""
     basis = scipy.linalg.schur(unitary.astype(complex), output="complex")[1].astype(np.clongdouble)
-    basis = basis @ (3 * np.eye(len(basis)) - basis.conj().T @ basis) / 2
-    form = basis.conj().T @ unitary @ basis
+    basis = _times(basis, (3 * np.eye(len(basis)) - _times(basis.conj().T, basis)) / 2)
+    form = _times(_times(basis.conj().T, unitary), basis)
     values = form.diagonal()
     rest = form - np.diag(values)
     if (
@@ -147,7 +146,15 @@ def _long_power(unitary: np.ndarray, power: float) -> np.ndarray | None:
     are_apart = (np.abs(logs[:, None] - logs) > _LEAST_DISTINCT_ANGLE) & (gaps != 0)
     quotients = (powers[:, None] - powers) / np.where(are_apart, gaps, 1)
     slopes = np.where(are_apart, quotients, power * powers / values)
-    return np.asarray(basis @ (np.diag(powers) + rest * slopes) @ basis.conj().T)
+    return _times(_times(basis, np.diag(powers) + rest * slopes), basis.conj().T)
+
+
+def _times(left: np.ndarray, right: np.ndarray) -> np.ndarray:
+    """Of long doubles, by BLAS. It is right to their last bit of the rows' and columns' norms."""
+    left_lead, left_rest = _parted(left, 1, complex)
+    right_lead, right_rest = _parted(right, 0, complex)
+    rest = left_lead @ right_rest + left_rest @ right.astype(complex)
+    return np.asarray((left_lead @ right_lead).astype(np.clongdouble) + rest)
 
 
 def _condition_of_power(unitary: np.ndarray, power: float) -> float:

@@ -22,15 +22,7 @@ from qiskit.synthesis import LieTrotter, SuzukiTrotter
 
 from ..errors import Refused
 from . import gates
-from .gate_functions import (
-    LONG_ROUNDING,
-    MOST_ROWS_IN_LONG_DOUBLES,
-    SAFETY,
-    Computed,
-    evolution,
-    fractional_power,
-    squared,
-)
+from .gate_functions import LONG_ROUNDING, SAFETY, Computed, evolution, fractional_power, squared
 from .gates import ROUNDING, Circuit, Gate, controlled, inverse, rotation, under_control
 from .qiskit_formulas import by_formula
 from .rounding import nearest
@@ -372,49 +364,40 @@ def _annotated(gate: Any, qubits: list[int]) -> list[Gate]:
 
 
 def _product(parts: list[Gate], qubits: list[int], gate: Any) -> Computed:
+    """In long doubles, with the rows in qiskit's order."""
     _require_small_enough(gate, len(qubits))
-    if 2 ** len(qubits) <= MOST_ROWS_IN_LONG_DOUBLES:
-        return _long_product(parts, qubits)
-    product = Operator(np.eye(2 ** len(qubits)))
-    variance = 0 * product
+    rows = 2 ** len(qubits)
+    product = Computed(np.eye(rows, dtype=np.clongdouble), np.zeros((rows, rows)))
     for part in parts:
-        weights = squared(part.matrix)
-        own = weights if part.doubt is None else weights + squared(part.doubt / ROUNDING)
-        variance = _applied(variance, dataclasses.replace(part, matrix=weights), qubits)
-        variance += _applied(
-            Operator(squared(product.data)), dataclasses.replace(part, matrix=own), qubits
-        )
-        product = _applied(product, part, qubits)
-    return Computed(product.data, variance.data.real)
-
-
-def _long_product(parts: list[Gate], qubits: list[int]) -> Computed:
-    identity = np.eye(2 ** len(qubits))
-
-    def on_all_qubits(part: Gate, matrix: np.ndarray) -> np.ndarray:
-        whole = _applied(Operator(identity), dataclasses.replace(part, matrix=matrix), qubits)
-        return np.asarray(whole.data, np.clongdouble)
-
-    product = Computed(identity.astype(np.clongdouble), 0 * identity)
-    for part in parts:
-        high = nearest(part.matrix)
-        idle = on_all_qubits(part, 0 * high)  # Where its controls are not set.
-        low = on_all_qubits(part, part.matrix - high) - idle
         doubt = sum(one for one in (part.doubt, part.slight_doubt) if one is not None)
-        variance = on_all_qubits(part, squared(high) + (doubt / LONG_ROUNDING) ** 2).real
-        product = Computed(on_all_qubits(part, high) + low, variance.astype(float)) @ product
+        variance = _whole(squared(part.matrix) + (doubt / LONG_ROUNDING) ** 2, part)
+        factor = Computed(_whole(part.matrix, part).astype(np.clongdouble), variance)
+        # Its own qubits become the leading bits of a row's number.
+        axes = [len(qubits) - 1 - place for place in _places(part, qubits)]
+        order = np.moveaxis(np.arange(rows).reshape([2] * len(qubits)), axes, range(len(axes)))
+        order = order.reshape(len(variance), -1)
+        before = (one[order].reshape(len(order), -1) for one in (product.matrix, product.variance))
+        after = factor @ Computed(*before)
+        product.matrix[order] = after.matrix.reshape(*order.shape, rows)
+        product.variance[order] = after.variance.reshape(*order.shape, rows)
     return product
 
 
-def _applied(before: Any, part: Gate, qubits: list[int]) -> Any:
-    """To an Operator or a Statevector."""
-    blocks = nearest(part.matrix).reshape(-1, *part.matrix.shape[-2:])
-    matrix = controlled(scipy.linalg.block_diag(*blocks), len(part.controls))
-    places = [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
-    if not places:
+def _whole(blocks: np.ndarray, part: Gate) -> np.ndarray:
+    """One matrix on its controls, selectors and qubits, from an array like its own."""
+    matrix = scipy.linalg.block_diag(*blocks.reshape(-1, *blocks.shape[-2:]))
+    return controlled(matrix, len(part.controls))
+
+
+def _places(part: Gate, qubits: list[int]) -> list[int]:
+    return [qubits.index(one) for one in (*part.controls, *part.selectors, *part.qubits)]
+
+
+def _applied(before: Statevector, part: Gate, qubits: list[int]) -> Statevector:
+    matrix = _whole(nearest(part.matrix), part)
+    if not (places := _places(part, qubits)):
         return before * matrix[0, 0]
-    apply = before.compose if isinstance(before, Operator) else before.evolve
-    return apply(Operator(matrix), places[::-1])
+    return before.evolve(Operator(matrix), places[::-1])
 
 
 def _require_small_enough(gate: Any, qubits: int) -> None:
