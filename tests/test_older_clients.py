@@ -66,6 +66,8 @@ def known(call, reason):
 ROW = "harrow.transfer([np.array([[2, 1], [0.5, 3]])], ['ab'], ['a'], ['b'])"
 ROWS = "np.array([[1, 2, 3], [4, 5, 6], [1, 3e-12, -1]]), np.full((3, 3), 0.3)"
 SCAN = "[np.arange(1.0, 9).reshape(2, 2, 2)] * 10, [('b', i, (i + 1) % 10) for i in range(10)], 'b'"
+HUGE = "(n := __import__('quimb.tensor').tensor.Tensor(3.0).as_network(), setattr(n, 'exponent', 600.7))[0]"
+WITHOUT_CLIENT = "{name: options[name] for name in ('idempotency_key', 'owner')}"
 CIRCUITS = {"SHORT": circuit(4), "LONG": circuit(100)}
 
 
@@ -78,9 +80,15 @@ CIRCUITS = {"SHORT": circuit(4), "LONG": circuit(100)}
         f"{ROW}.powers([np.ones(2)], [np.ones(2)], [4], **options)",
         f"harrow.contract([{ROWS}], ['bi', 'bi'], 'b', **options)",
         known("harrow.amplitude(LONG, '00', **options)", "its gates are rounded differently"),
-        known(f"harrow.contract({SCAN}, precision='wide', **options)", "it ran as samples"),
+        f"harrow.contract({SCAN}, precision='wide', **options)",
+        f"options['client'].submit({SCAN}, precision='wide', **{WITHOUT_CLIENT}).result()",
+        f"harrow.contract({HUGE}, **options) / 1e300 / 1e300",
+        f"harrow.contract({HUGE}, precision='wide', **options) / 1e300 / 1e300",
     ],
-    ids=["evolve", "no step", "amplitude", "one length", "restored", "long circuit", "wide scan"],
+    ids=[
+        *("evolve", "no step", "amplitude", "one length", "restored", "long circuit"),
+        *("wide scan", "submitted wide scan", "exponent", "wide exponent"),
+    ],
 )
 def test_a_key_of_format_9s_client_finds_its_jobs(client, in_format, call):
     keys = dict.fromkeys(["idempotency_key", "owner"], uuid.uuid4().hex)

@@ -12,6 +12,7 @@ from typing import Any, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from .earlier_forms import is_about_a_key
 from .errors import Inexact, Refused
 from .network import Network, in_doubles_only
 from .options import DEFAULT_TOLERANCE, LEAST_TOLERANCE_OF_DOUBLES, plain_scalar
@@ -82,7 +83,7 @@ def _in_doubles(job: Job, network: Network, options: dict[str, Any]) -> Result:
     try:
         return cast(Result, job(in_doubles_only(network), options))
     except Refused as refusal:
-        if not str(refusal).startswith("the idempotency key"):
+        if not is_about_a_key(refusal):
             raise
         return cast(Result, job(network, options))
 

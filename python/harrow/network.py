@@ -369,13 +369,18 @@ def real_exponent(exponent: Any) -> float:
     return number.real
 
 
-def factors_of_power_of_ten(exponent: float) -> list[float]:
-    """Their product has only one rounding, which a wide result's estimate allows for."""
+def rounded_powers_of_ten(exponent: float) -> list[float]:
+    """Doubles whose product is 10**exponent, but for the rounding of each."""
     if not np.isfinite(exponent):
         raise Refused(f"the network's exponent is {exponent}")
     count, rest = divmod(abs(exponent), _LARGEST_POWER_OF_TEN)
     powers = [_LARGEST_POWER_OF_TEN] * int(count) + [rest]
-    factors = [10.0 ** (power if exponent > 0 else -power) for power in powers if power]
+    return [10.0 ** (power if exponent > 0 else -power) for power in powers if power]
+
+
+def factors_of_power_of_ten(exponent: float) -> list[float]:
+    """Their product has only one rounding, which a wide result's estimate allows for."""
+    factors = rounded_powers_of_ten(exponent)
     if len(factors) > 1:
         factors[-1] = float(_still_lacking(exponent, factors[:-1]))
     return factors
