@@ -1,10 +1,14 @@
 #include "ledger/voters/birthmark.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 
@@ -28,12 +32,14 @@ struct Status {
   BirthTime birth = kUnknown;
   std::uint64_t written = 0;  // On the same scale.
   bool has_reserve = false;
+  std::uint64_t changed = 0;  // In any way. No tool can set this time.
 };
 
 // None if there is no such file.
 std::optional<Status> status_of(const Path& file) {
   struct statx status {};
-  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BTIME | STATX_MTIME | STATX_BLOCKS, &status) != 0) {
+  constexpr unsigned kWanted = STATX_BTIME | STATX_MTIME | STATX_CTIME | STATX_BLOCKS;
+  if (::statx(AT_FDCWD, file.c_str(), 0, kWanted, &status) != 0) {
     if (errno == ENOENT || errno == ENOTDIR) return std::nullopt;
     if (errno == ENOSYS || errno == EPERM) return Status{};  // A container may forbid the call.
     throw Unavailable("cannot examine {}: {}", file.string(),
@@ -44,7 +50,8 @@ std::optional<Status> status_of(const Path& file) {
   };
   constexpr Bytes kBlock = 512;
   return Status{(status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : kUnknown,
-                nanoseconds(status.stx_mtime), status.stx_blocks * kBlock >= kReserve};
+                nanoseconds(status.stx_mtime), status.stx_blocks * kBlock >= kReserve,
+                nanoseconds(status.stx_ctime)};
 }
 
 bool is_not_as_written(const Path& file, const Status& actual) try {
@@ -58,14 +65,34 @@ bool is_not_as_written(const Path& file, const Status& actual) try {
   return false;
 }
 
+// etcd reserves 64 MB for a file of its log, and writes only records. The rest reads as zeros, and
+// a tool that copies the file writes those out. False if the file system does not tell.
+bool ends_in_written_zeros(const Path& path) {
+  const File file = File::open(path);
+  std::array<std::byte, 4 * KiB> end{};
+  if (file.size() < end.size()) return false;
+  file.read(file.size() - end.size(), end);
+  if (end != decltype(end){}) return false;
+  alignas(fiemap) std::array<std::byte, sizeof(fiemap) + sizeof(fiemap_extent)> room{};
+  auto* map = reinterpret_cast<fiemap*>(room.data());
+  map->fm_start = file.size() - 1;
+  map->fm_length = map->fm_extent_count = 1;
+  map->fm_flags = FIEMAP_FLAG_SYNC;
+  constexpr unsigned kNotPlainData = FIEMAP_EXTENT_UNWRITTEN | FIEMAP_EXTENT_UNKNOWN;
+  return ::ioctl(file.descriptor(), FS_IOC_FIEMAP, map) == 0 && map->fm_mapped_extents == 1 &&
+         (map->fm_extents[0].fe_flags & kNotPlainData) == 0;
+}
+
 // Only a tool that keeps times makes a file that was last written before it was born. A folder that
-// has been adopted still has such files, but they are older than its mark.
+// has been adopted may still have either trace, but in files that are older than its mark.
 bool has_file_put_back_since(const Path& folder, BirthTime since) {
   namespace fs = std::filesystem;
   if (since == kUnknown || !fs::exists(folder)) return false;
   return std::ranges::any_of(fs::recursive_directory_iterator(folder), [&](const auto& entry) {
     const auto status = entry.is_regular_file() ? status_of(entry.path()) : std::nullopt;
-    return status && status->birth > since && status->written < status->birth;
+    if (!status || status->changed <= since) return false;
+    return (status->birth > since && status->written < status->birth) ||
+           (entry.path().extension() == ".wal" && ends_in_written_zeros(entry.path()));
   });
 }
 

@@ -1,7 +1,8 @@
 // Tells a node's own folder from a copy of it. The birthmark is a file that holds its own birth
 // time. `mv` within a file system and `chown` keep that time, but `cp`, `tar` and `rsync` cannot.
 // A copy that is put back over the folder may keep it too, and shows by other traces: `cp` frees
-// the room that the mark holds beyond its end, and `rsync` leaves files that predate their birth.
+// the room that the mark holds beyond its end, and `rsync` leaves files that predate their birth,
+// or writes out the zeros in the unused part of etcd's log.
 //
 // A copy may be of any age, so its log does not vote: see restart_rules.h. A folder stays a copy,
 // also across restarts, until it is adopted. A folder counts as an original if its birthmark is
@@ -24,7 +25,7 @@ class Birthmark {
 
   bool is_copy() const { return is_copy_; }
 
-  // Writes an original's birthmark anew. A copy that is put back with neither of those traces shows
+  // Writes an original's birthmark anew. A copy that is put back with none of those traces shows
   // only if there has been a renewal since it was made.
   void renew();
 

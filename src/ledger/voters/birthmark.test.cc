@@ -1,7 +1,10 @@
 #include "ledger/voters/birthmark.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -83,6 +86,32 @@ TEST_F(BirthmarkTest, ALogThatIsPutBackShowsThoughTheMarkIsLeftAlone) {
   EXPECT_TRUE(mark.is_copy());
   mark.adopt();
   EXPECT_FALSE(mark_of(original_).is_copy());
+}
+
+// As `rsync --inplace` and `rsync -rc` do.
+TEST_F(BirthmarkTest, ItAlsoShowsIfItsFilesAreWrittenInPlaceOrGetNewTimes) {
+  struct statfs system {};
+  ASSERT_EQ(::statfs(original_.c_str(), &system), 0);
+  if (system.f_type != EXT4_SUPER_MAGIC && system.f_type != XFS_SUPER_MAGIC)
+    GTEST_SKIP() << "this file system may not tell what has been written";
+  const Path path = original_ / "log" / "0.wal";
+  for (const auto open : {&File::reopen, &File::create}) {
+    fs::remove(path);
+    File log = File::create(path);
+    ASSERT_EQ(::fallocate(log.descriptor(), 0, 0, 4 * MiB), 0);
+    let_a_tick_pass();
+    log.write(0, bytes_of(std::string_view("old")));
+    const std::string old = read_file(path);
+    log.write(3, bytes_of(std::string_view("new")));
+    ASSERT_FALSE(mark_of(original_).is_copy());
+
+    let_a_tick_pass();
+    open(path).write(0, bytes_of(old));
+    Birthmark mark = mark_of(original_);
+    EXPECT_TRUE(mark.is_copy());
+    mark.adopt();
+    EXPECT_FALSE(mark_of(original_).is_copy());
+  }
 }
 
 TEST_F(BirthmarkTest, NewFilesOfTheLogAndANewOwnerMakeNoCopy) {
