@@ -29,10 +29,10 @@ def test_a_waiting_job_does_not_stop_a_gang_that_finishes_its_block_for_a_notice
         assert "must stop for another job" not in logs_of(cluster)
 
 
-@pytest.mark.parametrize("rank", [0, 4])
-def test_one_full_disk_stops_no_save_within_a_long_product(rank):
+@pytest.mark.parametrize("members, rank", [(5, 0), (5, 4), (1, 0)])
+def test_one_full_disk_stops_no_save_within_a_long_product(members, rank):
     arrays, inputs = one_product(1536, 1536, 1536)
-    options = {"optimize": PATH, "objective": "flops", "gang_size": 5, "verify": False}
+    options = {"optimize": PATH, "objective": "flops", "gang_size": members, "verify": False}
     limits = {"disk": DISK, "checkpoint_seconds": 0.05, "core_flops": 1e8, "max_flops": 1e8}
     with harrow.LocalCluster(5, "256MiB", **limits) as cluster:
         client = cluster.client()

@@ -6,6 +6,8 @@
 
 #include "base/version.h"
 #include "ledger/memory_ledger.h"
+#include "ledger/testing/eventually.h"
+#include "node/tunables.h"
 #include "schedule/allocator/allocator.h"
 #include "store/testing/local_stores.h"
 
@@ -64,6 +66,57 @@ TEST(WaitingRoom, TheCopiesThatItForwardsShareACallEvenIfTheClientGaveNone) {
   EXPECT_EQ(calls.at(1), calls.at(0));
   EXPECT_NE(calls_of_copies("").at(0), calls.at(0));
   EXPECT_EQ(calls_of_copies("own").at(1), "own");
+}
+
+TEST(WaitingRoom, HoldsOnlySoManyRequestsForPlansOpen) {
+  MemoryLedger ledger;
+  LocalStores nodes(2, false);
+  StoreNode &holder = nodes[0], &allocator = nodes[1];
+  const NodeProfile profile{.id = allocator.peer.id,
+                            .address = allocator.peer.address.text(),
+                            .format = own_version().format};
+  campaign(ledger, schedule::kAllocatorRole,
+           register_node(ledger, profile, ledger.grant_lease(std::chrono::hours{1})));
+  std::atomic<long> waiting = 0;
+  serve<schedule::AskForPlanners>(allocator.server, Lane::kQuick, [&](const auto& request) {
+    waiting = std::ssize(request.tickets);
+    return schedule::PlanningTurns{.ask_again = Seconds{0.05}};
+  });
+  GangPort port(holder.server);
+  GangMemory memory(0);
+  const NodeParts parts{ledger, holder.server, holder.client, port,
+                        memory, holder.disk,   holder.blobs,  holder.captures};
+  const WaitingRoom room(parts, holder.peer.id, 64 * MiB, {});
+  holder.server.start();
+  allocator.server.start();
+
+  std::atomic<long> turned_away = 0;
+  std::vector<std::jthread> coordinators;
+  const auto ask = [&](long requests) {
+    for (long i = 0; i < requests; ++i) {
+      coordinators.emplace_back([&, job = JobId{std::to_string(i)}](std::stop_token hung_up) {
+        try {
+          call(allocator.client, holder.peer.address, schedule::AskForPlan{job, "ann", true},
+               {Seconds{600}, std::move(hung_up)});
+        } catch (const std::exception& error) {
+          turned_away += std::string_view(error.what()).find("waiting here") != std::string::npos;
+        }
+      });
+    }
+  };
+  ask(kMostRequestsForPlans);
+  EXPECT_TRUE(eventually([&] { return waiting == kMostRequestsForPlans; }));
+  ask(3);
+  EXPECT_TRUE(eventually([&] { return waiting + turned_away == kMostRequestsForPlans + 3; }));
+  EXPECT_EQ(turned_away, 3);
+
+  coordinators.clear();  // Those that hang up make room.
+  EXPECT_TRUE(eventually([&] { return waiting == 0; }));
+  ask(1);
+  EXPECT_TRUE(eventually([&] { return waiting == 1; }));
+  coordinators.clear();
+  holder.server.stop();
+  allocator.server.stop();
 }
 
 }  // namespace
