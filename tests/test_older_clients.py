@@ -66,7 +66,8 @@ def known(call, reason):
 ROW = "harrow.transfer([np.array([[2, 1], [0.5, 3]])], ['ab'], ['a'], ['b'])"
 ROWS = "np.array([[1, 2, 3], [4, 5, 6], [1, 3e-12, -1]]), np.full((3, 3), 0.3)"
 SCAN = "[np.arange(1.0, 9).reshape(2, 2, 2)] * 10, [('b', i, (i + 1) % 10) for i in range(10)], 'b'"
-HUGE = "(n := __import__('quimb.tensor').tensor.Tensor(3.0).as_network(), setattr(n, 'exponent', 600.7))[0]"
+THREE = "__import__('quimb.tensor').tensor.Tensor(3.0).as_network()"
+HUGE = f"(network := {THREE}, setattr(network, 'exponent', 600.7))[0]"
 WITHOUT_CLIENT = "{name: options[name] for name in ('idempotency_key', 'owner')}"
 CIRCUITS = {"SHORT": circuit(4), "LONG": circuit(100)}
 
