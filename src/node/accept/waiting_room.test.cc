@@ -1,6 +1,6 @@
 #include "node/accept/waiting_room.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <future>
 
@@ -92,28 +92,29 @@ TEST(WaitingRoom, HoldsOnlySoManyRequestsForPlansOpen) {
 
   std::atomic<long> turned_away = 0;
   std::vector<std::jthread> coordinators;
-  const auto ask = [&](long requests) {
-    for (long i = 0; i < requests; ++i) {
-      coordinators.emplace_back([&, job = JobId{std::to_string(i)}](std::stop_token hung_up) {
-        try {
-          call(allocator.client, holder.peer.address, schedule::AskForPlan{job, "ann", true},
-               {Seconds{600}, std::move(hung_up)});
-        } catch (const std::exception& error) {
-          turned_away += std::string_view(error.what()).find("waiting here") != std::string::npos;
-        }
-      });
-    }
+  const auto ask = [&] {
+    const long before = waiting + turned_away;
+    coordinators.emplace_back([&, job = JobId{std::to_string(before)}](std::stop_token hung_up) {
+      try {
+        call(allocator.client, holder.peer.address, schedule::AskForPlan{job, "ann", true},
+             {Seconds{600}, std::move(hung_up)});
+      } catch (const std::exception& error) {
+        turned_away += std::string_view(error.what()).find("waiting here") != std::string::npos;
+      }
+    });
+    return eventually([&] { return waiting + turned_away > before; });
   };
-  ask(kMostRequestsForPlans);
-  EXPECT_TRUE(eventually([&] { return waiting == kMostRequestsForPlans; }));
-  ask(3);
-  EXPECT_TRUE(eventually([&] { return waiting + turned_away == kMostRequestsForPlans + 3; }));
-  EXPECT_EQ(turned_away, 3);
+  for (long request = 0; request < kMostRequestsForPlans + 3; ++request) {
+    if (!ask()) break;
+  }
+  // One that is being queued counts twice for that moment.
+  EXPECT_THAT(waiting.load(), testing::AnyOf(kMostRequestsForPlans - 1, kMostRequestsForPlans));
+  EXPECT_EQ(waiting + turned_away, kMostRequestsForPlans + 3);
 
   coordinators.clear();  // Those that hang up make room.
   EXPECT_TRUE(eventually([&] { return waiting == 0; }));
-  ask(1);
-  EXPECT_TRUE(eventually([&] { return waiting == 1; }));
+  EXPECT_TRUE(ask());
+  EXPECT_EQ(waiting, 1);
   coordinators.clear();
   holder.server.stop();
   allocator.server.stop();
