@@ -31,7 +31,7 @@ Jobs that have begun are not limited in this way. So a node also holds at most 3
 
 ## Tests
 
-The two tests of `simulation/long_queues.test.cc`, and `test_only_a_few_of_the_queued_jobs_that_no_longer_fit_get_coordinators`.
+The two tests of `simulation/long_queues.test.cc`, and `test_only_a_few_of_the_queued_jobs_that_no_longer_fit_get_coordinators`. `WaitingRoom.HoldsOnlySoManyRequestsForPlansOpen` has the 32.
 
 ## Cost
 

@@ -27,7 +27,7 @@ Now two numbers are equal only if they also agree in as many digits as the large
 
 **A zero that passed by its `atol` gave its error to the other problems.** Beside one whose terms were 3e29, `2.75 > 0` was false, and `floor(2.75)` was 3. A job states only the worst error of such problems, and not which they are; as samples, each had had its own.
 The rule above cures the comparisons. And `floor` and `ceil` no longer move to the nearest whole number for an error of half a unit or more, within which every number has one.
-The estimates of the others remain too large, as they always were on few tensors, so `round` or a logarithm may raise, and `floor` may still move by less than that error. The cure is a list of those problems in the job's record, for which there was no time.
+The estimates of the others stayed too large until [the job listed those problems](9-K14-floor-beside-a-large-number.md).
 Running every batch with an `atol` as samples again would take half the digits from all of them, whereas this needs a zero whose terms are some 1e15 times another problem.
 
 **`submit` of a normalised scan raised for underflow.** The guess of the span used the sums of the tensors, which were all 1. Now it compares the problems entry by entry, which bounds the ratio of their terms.
@@ -43,7 +43,4 @@ A double for each problem of a wide batch. An exponent beyond 300 takes about 0.
 
 ## Found by a later independent test, and open
 
-Both are as in format 9, and have expected failures.
-
-- `floor` of 0.9 is 1 beside an entry of 1e14, since the error is just under half a unit. That is within the stated error, but doubles would do better.
-- `submit` of two counts near 5e19 on 300 tensors drops the low parts, where `contract` is exact. By reading, the bound on a scan's span charges each tensor for its zeros.
+It is as in format 9, and has an expected failure. `submit` of two counts near 5e19 on 300 tensors drops the low parts, where `contract` is exact. By reading, the bound on a scan's span charges each tensor for its zeros.

@@ -73,5 +73,18 @@ A problem now counts as no zero only if it has over three digits, and its noise 
 | Only by its noise | 0 | 6 | 0 |
 | Both | 0 | 4 | 0 |
 
-**What is left:** a zero with four digits, which a weight in the network has made far smaller still, raises. It gives the same runs as the small problem that must raise. An `atol` lets it pass.
+A zero with four digits, which a weight in the network had made far smaller still, then raised: 37 of 84 filtered spectra, and none in format 9. By itself it gives the same runs as the small problem that must raise.
+But its company differs. Beside true zeros, a small problem is the only one with digits, while in a spectrum nearly every zero has some. So where 32 problems or more have failed, and their checks agree with them to a quarter in the geometric mean, the best one is judged against that mean. None of the 84 raises now.
+
+| pass, of 8, by the share of their terms that is left | | 1e-9 | 1e-10 | 1e-11 | 1e-12 | 1e-13 |
+|---|---|---|---|---|---|---|
+| one small problem and 100 zeros | format 9 | 1 | 2 | 6 | 8 | 8 |
+| | before this, and now | 0 | 0 | 0 | 2 | 8 |
+| 40 small problems | format 9, and now | 0 | 0 | 0 | 2 | 7 |
+| | before this | 0 | 0 | 0 | 0 | 0 |
+| 40 small problems and 40 zeros | format 9 | 0 | 0 | 0 | 5 | 6 |
+| | before this | 0 | 0 | 0 | 0 | 0 |
+| | now | 0 | 0 | 0 | 0 | 3 |
+
+**What is left:** so dozens of small problems that all have only three or four digits look like a spectrum, and pass as they did in format 9.
 And a problem between 1e-16 and 1e-13 of the largest, whose terms are of the ordinary size, passes with up to five digits, as in format 9. See `tests/test_rounded_zeros.py`.

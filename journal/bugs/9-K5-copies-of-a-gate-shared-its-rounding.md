@@ -23,9 +23,22 @@ That echo now passes 19,996 readings, none beyond its estimate, and the worst is
 An independent test found that qiskit's `rv` was missed, since it is no "standard" gate. Every gate of qiskit's library now counts as computed, unless its numbers are the user's.
 A further test showed that this took the letters of a `PauliGate` for angles, and raised `ValueError`. Only the parameters of known gates are read now.
 
-It also found that 400 steps of a fractional power of SWAP raised at 353 of 401 times, though they were right to 2e-14. That gate's doubt was already 128 roundings, before the root of n. A power on up to four qubits is now corrected to long doubles, which makes its doubt 2,000 times smaller. On five qubits or more the alarm remains: 260 of 401 right means raised, where format 9 gave them. It has an expected failure. The fix stays, since the older bug was a wrong number.
+It also found that 400 steps of a fractional power of SWAP raised at 353 of 401 times, though they were right to 2e-14. That gate's doubt was already 128 roundings, before the root of n. A power is now corrected to long doubles, which makes its doubt 2,000 times smaller.
+At first that held only up to four qubits, since long doubles have no BLAS, and on five 260 of 401 right means raised. Now each part acts only on its own qubits, and the correction multiplies in two halves by BLAS. None raises on five to seven qubits, or in 2,000 steps. Reading a power on ten qubits takes 11 s, where it took 9.
 
 A quimb circuit still has the fault, relative to the ideal gate. Its matrices are the user's numbers, on which certificates and wide arithmetic rely, and no result can be right both for them and for the ideal. A strict expected failure shows it.
+
+A doubt on each of quimb's gates covers both, and was tried:
+
+| | without | with doubts |
+|---|---|---|
+| an echo of 6,000 steps: of 2,000 readings, those over 1e-10 from the ideal | 1 | 0 |
+| those that raise | 0 | 7 |
+| an echo of 20,000 steps | seconds | not done after a minute |
+| `evolve` of 16 kicked spins, 100 steps | 0.35 s, 2 runs | 0.76 s, 3 runs |
+| an amplitude of 12, 40 steps | 0.05 s, 2 runs | 0.11 s, 3 runs |
+
+It was not kept. It doubles the time of ordinary circuits, and changes their keys. And quimb's rounding of a gate is no larger than the user's own of an angle such as 0.7, which no estimate covers either.
 
 ## Cost
 

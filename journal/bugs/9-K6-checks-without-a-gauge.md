@@ -27,6 +27,14 @@ A new layout without blocks used to drop the mirror, and so would change the gau
 
 A plan says whether it has the new gauge (`Checks::gauges_every_kind`), and gets it only once all nodes have format 10. So no run is partly with it and partly without. The wide noise has no bias, so runs may mix nodes with and without it.
 
+## During an upgrade
+
+An independent test found 5 of 150 such sweeps wrong while one node of five had format 9, since their plans cannot have the gauge. Nor can they ask for more first runs: format 9 refuses that.
+But any node makes a further run when it is told to. So a node of format 10 that adds up a sweep, environments or a wide job without the gauge now asks for three checks. That also serves the jobs that format 9 accepted.
+The same script now gives none of 150 wrong, and `ChecksDuringAnUpgrade.ASweepWithoutAGaugeRepeatsNoLoss` none of 200. Such a job takes four runs in place of two.
+
+It remains where a node of format 9 adds up the sums, and for wide samples, whose further runs the members decide by themselves.
+
 ## Cost
 
 Medians of 8 seeds, in seconds of one core on a crowded machine, with the runs of all 8:

@@ -1,6 +1,6 @@
 # M10. A recent copy that was put back over a voter's folder went unnoticed
 
-Fixed, but for two uses of `rsync`. Found by an independent test of copied folders at `37f04efe`.
+Fixed, but for some uses of `rsync`. Found by an independent test of copied folders at `37f04efe`.
 
 ## How it showed
 
@@ -25,15 +25,18 @@ By reading, any error while the mark was read counted as "no mark". The mark was
 
 - The mark holds 32 KiB of the disk beyond its end. Whatever writes over a file truncates it first, which frees that room. `chown`, `chmod` and `mv` do not. A second file says whether the file system gave the room. At first the mark itself did, and an independent test of the fix showed that format 9 then took it for damaged, and missed a copy after an upgrade had been taken back.
 - `rsync` skips the unchanged mark, and replaces the log's files with ones that have their old times. A file that was last written before it was born can only come from such a tool. It counts if it was born after the mark, so an adopted copy does not show again.
+- `rsync --inplace` and `rsync -rc` leave neither of those traces, as an independent test showed. But etcd reserves 64 MB for a file of its log and writes only records, while they write the whole file. So a log whose last page is zeros that were *written*, as `FIEMAP` tells, is a copy if it has changed since the mark was made.
 - A mark that cannot be read counts as a copy's for this start, and is left as it is.
 
 ## What is left
 
-`rsync --inplace` leaves neither trace, and nor does `rsync -rc`, as that test showed: both skip the unchanged mark, and give the log's files nothing that etcd's own writes would not. Such a copy is noticed only if it is older than the last renewal. So is any overwriting on a file system that reserves no room, such as ZFS.
+Those two leave no trace if they skip the zeros: with `--sparse`, or in place from another host, where only changed blocks are written. Such a copy is noticed only if it is older than the last renewal. So is any overwriting on a file system that reserves no room, such as ZFS.
+
+A reserve beyond the end of the log's own file would show those too. It was not built, since etcd frees that room itself at each start and each new file. A crash at the wrong moment would then make originals look like copies, and stop the ledger.
 
 ## Tests
 
-Four in `BirthmarkTest`, and `test_copies_that_are_put_back_over_the_voters_folders_at_once_are_noticed`.
+Five in `BirthmarkTest`, and `test_copies_that_are_put_back_over_the_voters_folders_at_once_are_noticed`. With rsync itself, all five voters notice `-rc` and `-a --inplace`.
 
 ## Cost
 

@@ -18,7 +18,7 @@ A gang of one has no others to compare with. Its disk is full if it could not ta
 
 ## Test
 
-`test_one_full_disk_stops_no_save_within_a_long_product`, for rank 0 and for another rank.
+`test_one_full_disk_stops_no_save_within_a_long_product`, for rank 0, for another rank, and for a gang of one.
 
 ## Cost
 

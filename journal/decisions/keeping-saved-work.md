@@ -37,7 +37,7 @@ With one kept plan, a second shrink would have to drop one of two plans of which
 ### What "overtaken" means
 
 Time left is the plan's predicted work, times the share of its steps that is not saved, over the nodes that it was made for.
-Two plans may have been timed with different rates, and steps are not equally dear. So to delete, the present plan must be ahead in both the share and the time, and by both its saved steps and the work that its gangs report.
+Two plans may have been timed with different rates, and steps are not equally dear. So to delete, the present plan must be ahead in both the share and the time, and by both its saved steps and the work that its gangs report. Its sums count only once [their holders have confirmed them](../bugs/9-M11-lost-sums-overtook-a-kept-plan.md).
 Going back deletes nothing, and needs only less time left. It uses the one measure by which the plan that is left is then recorded. With a kinder measure for kept plans, two plans could each have seemed better than the other for ever.
 
 ### Nodes that come and go

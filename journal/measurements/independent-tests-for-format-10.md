@@ -39,9 +39,8 @@ That last test rolled eight hosts from `37f04efe` three times, under 28 kinds of
 
 ## Leads that nobody has tried
 
-- A plan whose large sums are out of reach still counts them, and so could drop a sound plan that is kept.
 - A kept plan is never refitted to larger nodes, counts excluded nodes as room, and its disk is left out of its job's share. None has met `harrow recover`.
-- A coordinator does not compare the positions of a checkpoint's captures.
+- A coordinator does not compare the positions of a checkpoint's captures. By reading, that can give no wrong answer, since the position seeds every checksum of a capture.
 - If a backup keeps the folder's item of a job, it keeps that item's older counts and calls too. It may also carry over the checkpoint of a plan that has been dropped, with a false warning.
 - Slurm jobs whose ids differ by a multiple of ten get the same ports. A backup's folder that holds other files is refused only at the allocation's end. On NFS, the note of a SIGTERM may come too late to tell a preempted command from one that has ended.
 - A copied folder that starts at a new address is healthy at once. A clock that steps back could make a file of the ledger predate its birth, and so look like a copy.
