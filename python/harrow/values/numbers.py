@@ -283,7 +283,7 @@ class Numbers:
         self._with_last_unit()
         number, log2_error = self._with_all_digits()
         whole = int(self._whole_if_it_may_be())
-        if whole != round(number) and abs(number - round(number)) <= 2**log2_error:
+        if whole != round(number) and abs(float(number - round(number))) <= 2**log2_error:
             raise OverflowError(
                 f"{self!r} may be {round(number)} or just short of it; use round() if it is a "
                 "count, and otherwise float() first"
