@@ -114,11 +114,27 @@ def test_a_norm_whose_proof_fails_gets_the_result_that_it_would_have_had(
     assert (tried.mantissa, tried.error_estimate) == (untried.mantissa, untried.error_estimate)
 
 
+def with_noise_shrunk(factor: float) -> Problem:
+    """A ground state whose forbidden entries are that much smaller still."""
+    problem = physical_job("ground-d2-honeycomb", small=True)
+    shrunk = [np.where(abs(a) < 1e-13 * abs(a).max(), factor, 1) * a for a in problem.arrays]
+    return replace(problem, arrays=shrunk)
+
+
+@pytest.mark.usefixtures("eager")
+def test_an_underflow_far_below_the_last_place_costs_no_proof() -> None:
+    problem = with_noise_shrunk(1e-60)
+    assert_proved(problem, contract(problem))
+
+
 @pytest.mark.usefixtures("eager")
 def test_a_proved_job_whose_run_underflows_keeps_that_run_and_is_measured() -> None:
-    problem = physical_job("ground-d2-honeycomb", small=True)
-    shrunk = [np.where(abs(a) < 1e-13 * abs(a).max(), 1e-60, 1) * a for a in problem.arrays]
-    problem = replace(problem, arrays=shrunk)
+    """Its merged sites span more than one exponent can, so they lose entries as they are loaded."""
+    problem = with_noise_shrunk(1e-170)
+    is_site = [array.ndim > 2 for array in problem.arrays]
+    arrays = [a * 2.0 ** (200 * own) for a, own in zip(problem.arrays, is_site, strict=True)]
+    reference = replace(problem.reference, exp2=problem.reference.exp2 + 200 * sum(is_site))
+    problem = replace(problem, arrays=arrays, reference=reference)
     plan = harrow.plan(problem.arrays, problem.inputs, problem.output, threads=1, memory="2GiB")
     assert plan.form == "proved"
     result = contract(problem)

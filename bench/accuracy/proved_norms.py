@@ -93,10 +93,16 @@ def rounding_alike(lattice: Lattice, rng: Generator, phase: complex) -> State:
     return ket
 
 
-FAMILIES = {
-    make.__name__: make
-    for make in (gaussian, decaying, diagonal_gauge, dense_gauge, difference, rounding_alike)
-}
+def underflowing(lattice: Lattice, rng: Generator, phase: complex) -> State:
+    """All entries but those of one product state are so small that their products underflow."""
+    ket, decades = gaussian(lattice, rng, phase), rng.uniform(40, 130)
+    for array in ket.values():
+        array *= 10 ** (-decades * rng.random() * (np.indices(array.shape)[:-1].sum(0) > 0))
+    return ket
+
+
+MAKERS = gaussian, decaying, diagonal_gauge, dense_gauge, difference, rounding_alike, underflowing
+FAMILIES = {make.__name__: make for make in MAKERS}
 
 
 class Outcome(NamedTuple):

@@ -116,7 +116,10 @@ bool may_hide_last_unit(const Accuracy& accuracy) {
 
 Accuracy with_claims(Accuracy accuracy, const Checks& checks, const Evidence& evidence) {
   accuracy.may_cancel = accuracy.assurance != Assurance::kBounded || checks.rounding_bound == 0;
-  accuracy.may_underflow = evidence.running.underflow > 0 || evidence.enclosure.has_value();
+  // A run that was to be proved keeps no note of an underflow that its proof covers.
+  const bool was_to_be_proved = checks.assurance == Assurance::kMeasured && checks.first_runs == 1;
+  accuracy.may_underflow =
+      evidence.running.underflow > 0 || evidence.enclosure.has_value() || was_to_be_proved;
   const bool fits_a_double =
       evidence.largest == 0 ||
       std::ilogb(evidence.largest) + evidence.running.exp2 < std::numeric_limits<double>::digits;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "execute/accuracy/correcting.h"
+#include "execute/accuracy/harmless_underflow.h"
 #include "tensor/guards/run_audit.h"
 
 namespace harrow {
@@ -67,6 +68,7 @@ Magnitude magnitude_to_collect(const Context& context, const Part& part, std::ui
 struct PhaseGuard::Guards {
   RunShape shape;
   std::vector<std::optional<TileWeights>> watched;  // By pass.
+  std::vector<std::size_t> first_steps{0};          // By pass, and then the end.
   std::optional<Fold> output;                       // Unless the last pass is watched.
   std::optional<RunAudit> audit;
   std::optional<PhaseCorrection> correction;  // It serves only the first run.
@@ -80,6 +82,8 @@ PhaseGuard::PhaseGuard(Context& context, const Phase& phase, const RunShape& sha
     guards_->audit.emplace(guards_->shape, run, stops, threads);
   }
   for (std::size_t pass = 0; pass <= stops.size(); ++pass) {
+    guards_->first_steps.push_back(pass < stops.size() ? stops[pass].steps_done
+                                                       : shape.steps.size());
     std::optional<TileWeights>& weights = guards_->watched.emplace_back();
     if (const TileModes* modes = run.tile_modes(pass)) weights.emplace(shape.element, *modes);
   }
@@ -147,7 +151,9 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   if (audit) audit->most_log2_gaps = gaps;
   if (guards.audit && !audit && !gaps.empty()) outcome = AuditOutcome::kDoubtful;
   PassWatch watch;
+  std::span<const Part> read;  // By the pass in hand.
   const auto before_pass = [&](std::size_t pass, std::span<const Part> tensor) {
+    read = tensor;
     const std::optional<TileWeights>& weights = guards.watched[pass];
     watch = {.weights = weights ? &*weights : nullptr};
     if (pass + 1 == guards.watched.size()) watch.output = {.signs = true, .seals = true};
@@ -157,6 +163,11 @@ void PhaseGuard::execute(const Run& run, std::span<const Part> input,
   const auto after_pass = [&](std::size_t pass, std::span<Part> tensor) {
     if (correction) correction->after_pass(pass, tensor);
     if (audit) audit->after_pass(watch);
+    if (!is_proved(context_) || !std::isfinite(tensor.front().magnitude.lost_log2)) return;
+    UnderflowReach reach(read);
+    for (std::size_t i = guards.first_steps[pass]; i < guards.first_steps[pass + 1]; ++i)
+      reach.multiply_by(operands[i].magnitude, volume(guards.shape.steps[i].operand));
+    for (Part& part : tensor) reach.forgive(part.magnitude);
   };
   const auto at_stop = [&](std::size_t stop, Part& tensor) {
     after_pass(stop, {&tensor, 1});
@@ -240,7 +251,11 @@ void ProductGuard::add(const Part& left, const Part& right, Part& sum,
   if (factors.size() * shape.inner > kMostFoldedElements) factors.clear();
   expected[block] = expected[block] + added;
   imbalance += left.magnitude.seal + right.magnitude.seal - of_factors;
+  UnderflowReach reach({&left, 1});
+  reach.multiply_by(right.magnitude, shape.inner);
+  reach.add_to(total);
   add_product(shape, left, right, sum, workers);
+  if (is_proved(context_)) reach.forgive(total);
   total.seal += imbalance;
 
   if (turn + 1 != end_turn) return;
