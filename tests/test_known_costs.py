@@ -63,28 +63,3 @@ def test_a_light_cone_gets_a_good_plan_with_the_unluckiest_seed_that_we_know():
     inputs = light_cone(centre=62, steps=9)
     sizes = {label: 2 for labels in inputs for label in labels}
     assert harrow.plan(inputs, (), sizes, seed=71, memory="10GiB", threads=4).flops < 3e11
-
-
-def classical_norm(side):
-    """The state is the root of the Ising model's weights, and is diagonal in two of its bonds."""
-    arrays, inputs, spin = [], [], np.array([1.0, -1])
-    for row, column in np.ndindex(side, side):
-        entering = [("v", row - 1, column)] * (row > 0) + [("h", row, column - 1)] * (column > 0)
-        leaving = [("v", row, column)] * (row < side - 1) + [("h", row, column)] * (
-            column < side - 1
-        )
-        ket = np.zeros((2,) * (1 + len(entering) + len(leaving)))
-        for own, *others in np.ndindex((2,) * (1 + len(entering))):
-            energy = spin[own] * (0.5 * spin[others].sum() + 0.3)
-            ket[(own, *others, *[own] * len(leaving))] = np.exp(energy / 2)
-        for layer in ("ket", "bra"):
-            arrays.append(ket)
-            inputs.append([(row, column), *((layer, *bond) for bond in entering + leaving)])
-    return arrays, inputs, ()
-
-
-@known_issue
-def test_no_proof_is_chosen_that_takes_far_more_flops_than_the_usual_form():
-    network, cluster = classical_norm(11), {"nodes": 16, "memory": "16GiB"}
-    usual, unproved = (harrow.plan(*network, **cluster, probe=probe) for probe in (None, False))
-    assert usual.flops < 100 * unproved.flops

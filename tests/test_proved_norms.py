@@ -142,6 +142,53 @@ def test_a_proved_job_whose_run_underflows_keeps_that_run_and_is_measured() -> N
     assert (result.assurance, result.stats.runs) == ("measured", 2)
 
 
+def classical_norm(side):
+    """The state is the root of the Ising model's weights, and is diagonal in two of its bonds."""
+    arrays, inputs, spin = [], [], np.array([1.0, -1])
+    for row, column in np.ndindex(side, side):
+        entering = [("v", row - 1, column)] * (row > 0) + [("h", row, column - 1)] * (column > 0)
+        leaving = [("v", row, column)] * (row < side - 1) + [("h", row, column)] * (
+            column < side - 1
+        )
+        ket = np.zeros((2,) * (1 + len(entering) + len(leaving)))
+        for own, *others in np.ndindex((2,) * (1 + len(entering))):
+            energy = spin[own] * (0.5 * spin[others].sum() + 0.3)
+            ket[(own, *others, *[own] * len(leaving))] = np.exp(energy / 2)
+        for layer in ("ket", "bra"):
+            arrays.append(ket)
+            inputs.append([(row, column), *((layer, *bond) for bond in entering + leaving)])
+    return arrays, inputs, ()
+
+
+def test_no_proof_is_chosen_that_takes_far_more_flops_than_the_usual_form():
+    network, cluster = classical_norm(11), {"nodes": 16, "memory": "16GiB"}
+    usual, unproved = (harrow.plan(*network, **cluster, probe=probe) for probe in (None, False))
+    assert usual.flops < 100 * unproved.flops
+
+
+def thermal_norm(width: int, length: int, coupling: float) -> tuple[list, list]:
+    """Of the Ising model, with its bonds in the basis of even and odd."""
+    half = np.sqrt([np.cosh(coupling), np.sinh(coupling)]) * np.array([[1, 1], [1, -1]])
+    lattice, arrays, inputs = Lattice("square", width, length), [], []
+    for site, bonds in lattice.bonds_at.items():
+        ket = np.ones(2)
+        for _ in bonds:
+            ket = np.einsum("s...,sb->s...b", ket, half)
+        arrays += [ket, ket]
+        inputs += [[site, *((layer, bond) for bond in bonds)] for layer in ("ket", "bra")]
+    return arrays, inputs
+
+
+@pytest.mark.usefixtures("eager")
+def test_the_norm_of_a_thermal_state_takes_one_run() -> None:
+    """Its rounded kets are not quite products, and that noise underflows."""
+    network, options = thermal_norm(10, 24, 0.21), {"threads": 1, "memory": "2GiB"}
+    result = harrow.contract(*network, **options)
+    assert (result.assurance, result.stats.runs) == ("bounded", 1)
+    measured = harrow.contract(*network, verify=True, **options)
+    assert abs(float(result / measured) - 1) < result.error_estimate
+
+
 @pytest.mark.usefixtures("eager")
 def test_a_proved_job_goes_on_from_its_checkpoint_on_smaller_nodes_and_keeps_its_proof() -> None:
     problem = physical_job("ipeps-d2", small=True)

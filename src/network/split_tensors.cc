@@ -90,6 +90,28 @@ bool is_junction(const Indices& axes) {
   return std::set(axes.begin(), axes.end()).size() >= 2 * kLeastSideAxes;
 }
 
+template <typename Take>
+void read(LeafReader& reader, std::size_t tensor, Take take) {
+  for (std::uint64_t done = 0; done < reader.elements(tensor);) {
+    const std::span<const Complex> part = reader.read(tensor, done);
+    take(part);
+    done += part.size();
+  }
+}
+
+std::optional<Split> split_of(const Network& network, LeafReader& reader, std::size_t tensor,
+                              const SplitRules& rules) {
+  const Indices& axes = network.inputs[tensor];
+  const auto varies = [&](IndexId index) { return may_run_over_samples(network, index); };
+  if (!is_junction(axes) || axes.size() > kMostSplitAxes || std::ranges::any_of(axes, varies) ||
+      reader.elements(tensor) > kLargestSplitTensor) {
+    return std::nullopt;
+  }
+  std::vector<Complex> values;
+  read(reader, tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
+  return best_split(network, axes, values, rules);
+}
+
 class Splitter {
  public:
   Splitter(const Network& network, const LeafFile& leaf_file, const LeafFile& split_file,
@@ -105,26 +127,14 @@ class Splitter {
 
   // Returns whether the tensor was split.
   bool add(std::size_t tensor) {
-    std::optional<Split> split = split_of(tensor);
+    std::optional<Split> split = split_of(network_, reader_, tensor, rules_);
     if (split) {
       add_halves(*split);
     } else {
-      read(tensor, [&](auto part) { writer_.append(part); });
+      read(reader_, tensor, [&](auto part) { writer_.append(part); });
       end_tensor(network_.inputs[tensor]);
     }
     return split.has_value();
-  }
-
-  std::optional<Split> split_of(std::size_t tensor) {
-    const Indices& axes = network_.inputs[tensor];
-    const auto varies = [&](IndexId index) { return may_run_over_samples(network_, index); };
-    if (!is_junction(axes) || axes.size() > kMostSplitAxes || std::ranges::any_of(axes, varies) ||
-        reader_.elements(tensor) > kLargestSplitTensor) {
-      return std::nullopt;
-    }
-    std::vector<Complex> values;
-    read(tensor, [&](auto part) { values.insert(values.end(), part.begin(), part.end()); });
-    return best_split(network_, axes, values, rules_);
   }
 
   SplitNetwork finish() {
@@ -134,15 +144,6 @@ class Splitter {
   }
 
  private:
-  template <typename Take>
-  void read(std::size_t tensor, Take take) {
-    for (std::uint64_t done = 0; done < reader_.elements(tensor);) {
-      const std::span<const Complex> part = reader_.read(tensor, done);
-      take(part);
-      done += part.size();
-    }
-  }
-
   void add_halves(Split& split) {
     const auto bond = static_cast<IndexId>(result_.sizes.size());
     result_.sizes.push_back(split.factors.rank);
@@ -179,26 +180,29 @@ class Splitter {
 
 }  // namespace
 
-std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile& leaf_file,
-                                          const LeafFile& split_file, const SplitRules& rules) {
-  std::vector<std::size_t> junctions;
+// Most networks have nothing to split, and a sample shows that. Its seed is always the same.
+bool may_split_tensors(const Network& network, const LeafFile& leaf_file, const SplitRules& rules) {
+  std::vector<std::size_t> junctions, sample;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     if (is_junction(network.inputs[tensor])) junctions.push_back(tensor);
   }
-  if (junctions.empty() || LeafReader(leaf_file).size() > kLargestSplitFile) {
-    return std::nullopt;
-  }
-  Splitter splitter(network, leaf_file, split_file, rules);
-  // Most networks have nothing to split, and a sample shows that. Its seed is always the same.
-  std::vector<std::size_t> sample;
+  if (junctions.empty()) return false;
+  LeafReader reader(leaf_file);
   std::ranges::sample(junctions, std::back_inserter(sample), kSplitSample, std::mt19937());
-  const auto splits = [&](std::size_t tensor) { return splitter.split_of(tensor).has_value(); };
-  if (std::ranges::none_of(sample, splits)) return std::nullopt;
+  return reader.size() <= kLargestSplitFile && std::ranges::any_of(sample, [&](std::size_t tensor) {
+           return split_of(network, reader, tensor, rules).has_value();
+         });
+}
 
+std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile& leaf_file,
+                                          const LeafFile& split_file, const SplitRules& rules) {
+  if (!may_split_tensors(network, leaf_file, rules)) return std::nullopt;
+  Splitter splitter(network, leaf_file, split_file, rules);
+  const auto junctions = std::ranges::count_if(network.inputs, is_junction);
   std::size_t whole = 0;
   for (std::size_t tensor = 0; tensor < network.inputs.size(); ++tensor) {
     whole += !splitter.add(tensor) && is_junction(network.inputs[tensor]);
-    if (whole > kMostWholeShare * junctions.size()) return std::nullopt;
+    if (whole > kMostWholeShare * junctions) return std::nullopt;
   }
   return splitter.finish();
 }

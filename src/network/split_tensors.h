@@ -24,6 +24,9 @@ struct SplitNetwork {
   bool keeps_terms = true;
 };
 
+// Whether split_tensors() may find any, to judge by a sample.
+bool may_split_tensors(const Network& network, const LeafFile& leaf_file, const SplitRules& rules);
+
 // Writes the new network's values to `split_file`. None if too few tensors split to matter.
 std::optional<SplitNetwork> split_tensors(const Network& network, const LeafFile& leaf_file,
                                           const LeafFile& split_file, const SplitRules& rules);

@@ -315,9 +315,9 @@ PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submissio
   }
   PreparedJob rival = plan_unproved(std::move(network), leaf_file, submission, planning);
   if (!norm) return rival;
-  const Prediction predicted = rival.plan.prediction;
+  const Seconds most_work = ProvableNorm::work_to_beat(rival.plan);
   const std::string encoded = encode_plan(std::exchange(rival.plan, {}));
-  if (auto proved = norm->plan(leaf_file, predicted)) return std::move(*proved);
+  if (auto proved = norm->plan(leaf_file, most_work)) return std::move(*proved);
   rival.plan = decode_plan(encoded);
   return rival;
 }

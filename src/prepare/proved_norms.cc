@@ -4,10 +4,13 @@
 #include <limits>
 
 #include "execute/accuracy/accuracy.h"
+#include "execute/accuracy/bound.h"
 #include "execute/accuracy/problems.h"
+#include "network/diagonals.h"
 #include "network/norms/real_leaves.h"
 #include "network/norms/small_tensor.h"
 #include "prepare/precision.h"
+#include "prepare/splitting.h"
 #include "prepare/tunables.h"
 #include "proof/norm_bound.h"
 
@@ -47,6 +50,13 @@ bool fits(const TrueNorm& norm, Bytes memory) {
 
 bool has_large_bonds(const Network& graph) {
   return std::ranges::any_of(graph.sizes, [](auto size) { return size > 4; });
+}
+
+// Whether the usual ranking may find a narrower network, or need only one run itself.
+bool may_have_shortcut(const Network& network, const LeafFile& leaf_file,
+                       const Submission& submission) {
+  return all_non_negative(leaf_file) || join_diagonals(network, leaf_file) ||
+         may_split_tensors(network, leaf_file, split_rules(submission));
 }
 
 // Of one run, below which not even the smallest chains would pay.
@@ -160,7 +170,8 @@ std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const Lea
     return std::nullopt;
 
   ProvableNorm found(std::move(best->norm), leaf_file.path.parent_path(), submission, planning);
-  found.has_rival_ = !is_eager() && (symmetry || has_large_bonds(found.norm_.graph));
+  found.has_rival_ = !is_eager() && (symmetry || has_large_bonds(found.norm_.graph) ||
+                                     may_have_shortcut(network, leaf_file, submission));
   if (!is_real(network.element)) {
     found.complex_result_ = found.norm_.source.has_imaginary_part ? ComplexResult::kBothParts
                                                                   : ComplexResult::kRealPart;
@@ -193,10 +204,12 @@ bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file
   return is_written;
 }
 
-std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file,
-                                              const std::optional<Prediction>& rival) const try {
-  const Seconds most_work =
-      rival ? rival->work * (kWorkOfCheckedRuns / kWorkOfProvedRun) : Seconds::max();
+Seconds ProvableNorm::work_to_beat(const Plan& rival) {
+  const double pace = rival.checks.first_runs > 1 ? kWorkOfCheckedRuns : 1;
+  return rival.prediction.work * (pace / kWorkOfProvedRun);
+}
+
+std::optional<PreparedJob> ProvableNorm::plan(LeafFile& leaf_file, Seconds most_work) const try {
   std::optional<Plan> plan = plan_one_run(std::nullopt);
   const Seconds work = plan->prediction.work;
   std::optional<proof::Sweep> sweep = proof::sweep_of(norm_, plan->program);

@@ -14,13 +14,16 @@ class ProvableNorm {
   static std::optional<ProvableNorm> find(const Network& network, const LeafFile& leaf_file,
                                           const Submission& submission, const Planning& planning);
 
-  // Whether two runs of another form, such as the mirror, may be cheaper than one of this.
+  // Whether another form with its own check, such as the mirror, may be cheaper than one run of
+  // this.
   bool has_rival() const { return has_rival_; }
 
+  // The most that a proved run may be predicted to take, if it is to be faster than the rival.
+  static Seconds work_to_beat(const Plan& rival);
+
   // Replaces `leaf_file`. It gives no job, and changes nothing, if the proof fails or if the job
-  // would be no faster than one with the `rival` prediction.
-  std::optional<PreparedJob> plan(LeafFile& leaf_file,
-                                  const std::optional<Prediction>& rival = {}) const;
+  // would be more work.
+  std::optional<PreparedJob> plan(LeafFile& leaf_file, Seconds most_work = Seconds::max()) const;
 
  private:
   ProvableNorm(proof::TrueNorm norm, const Path& folder, const Submission& submission,
