@@ -25,3 +25,12 @@ def test_a_real_norm_is_halved_by_its_mirror_despite(recipe):
     plan = plan_of(recipe, verify=True)
     assert plan.symmetry == "Z1"
     assert plan.flops < 0.65 * plan_of(recipe, verify=True, symmetry=False).flops
+
+
+def test_the_first_and_last_rows_of_a_mirrored_strip_need_no_exchange():
+    plan = plan_of(
+        Recipe("strip", Lattice("square", 15, 20, (2,)), plain=True, real=True), verify=True
+    )
+    half_of_mid_row = 4**16 * 8 / 2
+    assert plan.symmetry == "Z1"
+    assert plan.bytes_sent < 13.2 * half_of_mid_row  # Row by row it is 14.6.

@@ -1,5 +1,6 @@
 #include "plan/sectors/choose_order.h"
 
+#include "plan/sectors/ends.h"
 #include "plan/sectors/tunables.h"
 
 namespace harrow::sectors {
@@ -20,6 +21,7 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
     return !best || options.budget || best->work() > kWorkToTryAllSweeps || !is_even(*best);
   };
   const bool is_norm = !options.symmetry->conjugates.empty();
+  const bool has_only_mirror = options.symmetry->charges.group.orders.empty();
   if (options.path) {
     offer({*options.path});
     if (is_norm) offer({*options.path, true});
@@ -36,6 +38,7 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
   for (std::uint64_t number = 0; number < kSweeps && (number == 0 || is_in_doubt()); ++number) {
     if (is_norm) sweep_sites();
     if (!is_in_doubt() && (number > 0 || is_mirrored())) break;
+    if (is_mirrored() && has_only_mirror) continue;
     const std::size_t repairs = is_in_doubt() ? kRepairsOfSweep : 1;
     offer_sweep({false, number, repairs});
   }
@@ -43,6 +46,8 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
   while (is_norm && options.environments.empty() && best && best->slicing.empty() &&
          !is_mirrored() && best->work() > kWorkToSeekMirror && sweeps_of_sites < kMostSweepsOfSites)
     sweep_sites();
+  if (best && best->slicing.empty() && !best->sweeps_back && best->work() > kWorkToReorderEnds)
+    offer(with_cheaper_ends(network, *best, options, deadline));
   return best;
 }
 

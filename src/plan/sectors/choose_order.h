@@ -1,7 +1,8 @@
 // Which order a plan in sectors follows.
 //
 // It tries the dense search's own, and one sweep (orders.h). If the tensors of the better are even
-// along its whole stem, no front has gone wrong, and a short job looks no further.
+// along its whole stem, no front has gone wrong, and a short job looks no further. A long job then
+// looks for cheaper ends (ends.h).
 #pragma once
 
 #include "plan/sectors/schedule.h"
