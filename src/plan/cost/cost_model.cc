@@ -9,6 +9,8 @@
 #include "plan/liveness.h"
 #include "plan/multiply_geometry.h"
 #include "plan/tunables.h"
+#include "tensor/sectors/slices.h"
+#include "tensor/sectors/trellis.h"
 
 namespace harrow {
 namespace {
@@ -146,6 +148,38 @@ std::vector<double> time_blocks(const Program& program, const ClusterProfile& pr
   return seconds;
 }
 
+// Of the result of a phase. Pieces in sectors are all as large as the largest, but only their
+// entries are sent. This counts those roughly.
+double elements_to_send(const Program& program, const Phase& phase) {
+  const double room = whole_elements(program.values[phase.result]);
+  const SectorPhase* sectors = program.sectors_of(phase.result);
+  if (!sectors || sectors->shape.output_cut.parts == 1) return room;
+  const ChargeTable& charges = program.charges;
+  const SectorRunShape& shape = sectors->shape;
+  const auto dealt_share = [&](const Cut& cut) {
+    double states = 0;
+    for (const Sector& sector : dealt_sectors(charges, cut)) states += sector.states;
+    return states / dense_volume(charges, cut.legs);
+  };
+  const double entries =
+      most_stored(charges, output_of(charges.group, shape), sliced_after(shape), {});
+  const double images = adds_images(charges, shape.block_cut, shape.output_cut) ? 2 : 1;
+  return std::min(room,
+                  images * entries * dealt_share(shape.block_cut) * dealt_share(shape.output_cut));
+}
+
+// By operation. 0 unless it is a phase that changes its block modes.
+std::vector<double> count_sent(const Program& program) {
+  std::vector<double> elements;
+  elements.reserve(program.operations.size());
+  for (const Operation& operation : program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    const bool exchanges = phase && phase->block_modes != program.values[phase->result].block_modes;
+    elements.push_back(exchanges ? elements_to_send(program, *phase) : 0);
+  }
+  return elements;
+}
+
 Cost cost_of_collecting(const Program& program, const Collect& collect, const GangRates& rates) {
   const double elements = whole_elements(program.values[collect.adjoint]);
   return {.time = kCollectTime + elements * kCollectTimePerElement + Seconds(rates.disk(elements))};
@@ -167,19 +201,22 @@ double weighted_multiply_adds(const ProductShape& shape) {
          (1 + kRampRows / shape.rows + kRampInner / shape.inner + kRampColumns / shape.columns);
 }
 
-CostModel::CostModel(const Program& program, const ClusterProfile& profile) : program_(program) {
+CostModel::CostModel(const Program& program, const ClusterProfile& profile)
+    : program_(program), sent_elements_(count_sent(program)) {
   RunCosts runs;
   block_seconds_ = time_blocks(program, profile, runs);
 }
 
 CostModel::CostModel(const Program& program, const ClusterProfile& profile, RunCosts& runs)
-    : program_(program), block_seconds_(time_blocks(program, profile, runs)) {}
+    : program_(program),
+      block_seconds_(time_blocks(program, profile, runs)),
+      sent_elements_(count_sent(program)) {}
 
 Cost CostModel::operation(std::size_t number, const GangRates& rates) const {
   const Operation& operation = program_.operations[number];
   Cost cost;
   const auto* phase = std::get_if<Phase>(&operation.action);
-  if (phase) cost = cost_of(*phase, rates);
+  if (phase) cost = cost_of(*phase, sent_elements_[number], rates);
   if (const auto* fat = std::get_if<Multiply>(&operation.action)) cost = cost_of(*fat, rates);
   if (const auto* gradient = std::get_if<Gradient>(&operation.action)) {
     phase = &gradient->phase;
@@ -211,11 +248,10 @@ ProgramCost CostModel::program(const GangRates& rates) const {
   return total;
 }
 
-Cost CostModel::cost_of(const Phase& phase, const GangRates& rates) const {
+Cost CostModel::cost_of(const Phase& phase, double elements, const GangRates& rates) const {
   const Value& result = program_.values[phase.result];
   const Modes& from = phase.block_modes;
   if (from == result.block_modes) return {};
-  const double elements = whole_elements(result);
   const double share = share_sent(from, result.block_modes, rates.gang_size());
   return {.time = Seconds(rates.exchange(from, result.block_modes, elements)),
           .bytes_sent = share * elements * size_of(program_.element),

@@ -47,11 +47,12 @@ class CostModel {
   ProgramCost program(const GangRates& rates) const;
 
  private:
-  Cost cost_of(const Phase& phase, const GangRates& rates) const;
+  Cost cost_of(const Phase& phase, double elements, const GangRates& rates) const;
   Cost cost_of(const Multiply& multiply, const GangRates& rates) const;
 
   const Program& program_;
   std::vector<double> block_seconds_;  // By operation: one member's own work on one block.
+  std::vector<double> sent_elements_;  // By operation: of the tensor that it exchanges.
 };
 
 }  // namespace harrow

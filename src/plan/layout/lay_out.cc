@@ -41,8 +41,7 @@ struct Candidate {
 std::optional<Rank> aligned_gang(const Problem& problem, const Program& program,
                                  const Limits& limits, Rank min_nodes) {
   const double at_once = concurrent_nodes(problem.profile);
-  const bool is_crowded = 2 * at_once <= problem.share * problem.profile.nodes;
-  if (!is_crowded || min_nodes < std::max(2.0, at_once) || problem.fixed_gang ||
+  if (!problem.is_crowded() || min_nodes < std::max(2.0, at_once) || problem.fixed_gang ||
       limits.multiplies_matter)
     return std::nullopt;
   const Value& widest = *std::ranges::max_element(program.values, {}, [](const Value& value) {

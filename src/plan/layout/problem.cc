@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "plan/cost/gang_rates.h"
 #include "plan/layout/fit.h"
 
 namespace harrow::layout {
@@ -27,6 +28,10 @@ Problem::Problem(const Network& network, const SsaPath& path, const Slicing& sli
   tree.run_in_parts(stretches);
   widest = tree[tree.widest()].elements;
   profile.nodes = std::max(cluster.nodes, fixed_gang.value_or(1));
+}
+
+bool Problem::is_crowded() const {
+  return 2 * concurrent_nodes(profile) <= share * profile.nodes;
 }
 
 }  // namespace harrow::layout

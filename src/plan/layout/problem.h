@@ -14,6 +14,9 @@ struct Problem {
           const ClusterProfile& cluster, const PlanOptions& options,
           std::span<const Stretch> stretches = {});
 
+  // Whether the cluster's nodes share their hosts' cores.
+  bool is_crowded() const;
+
   const Network& network;
   const SsaPath& path;
   ClusterProfile profile;  // Has at least the nodes of a fixed gang.

@@ -61,30 +61,6 @@ void measure_all(Program& program) {
   }
 }
 
-// The elements that all of a slice's exchanges move: with their padding, and without it, roughly.
-std::pair<double, double> count_exchanged(const Program& program) {
-  const ChargeTable& charges = program.charges;
-  const auto dealt_share = [&](const Cut& cut) {
-    double states = 0;
-    for (const Sector& sector : dealt_sectors(charges, cut)) states += sector.states;
-    return states / dense_volume(charges, cut.legs);
-  };
-  double padded = 0, entries = 0;
-  for (const Operation& operation : program.operations) {
-    const auto* phase = std::get_if<Phase>(&operation.action);
-    if (!phase || !program.sectors_of(phase->result)) continue;
-    const SectorRunShape& shape = program.sectors_of(phase->result)->shape;
-    if (shape.input_cut.parts == 1 || shape.input_cut == shape.block_cut) continue;
-    const Value& input = program.values[phase->input];
-    const double room = 1.0 * volume(input.block_modes) * volume(input.modes);
-    padded += room;
-    entries += std::min(room, most_stored(charges, shape.input, shape.sliced, {}) *
-                                  dealt_share(shape.input_cut) * dealt_share(shape.block_cut) /
-                                  kept_share(charges));
-  }
-  return {padded, entries};
-}
-
 // Giving up may get a job refused for good, so a pause or a busy machine must not use this up.
 class Patience {
  public:
@@ -246,9 +222,20 @@ class Search {
            std::pow(1.0 * *fewest / profile.nodes + layout::kNegligibleShare,
                     layout::kNodesExponent) *
            std::pow(bound_memory(*program, 1).total(), kMemoryExponent) *
-           (traffic_exponent == 0
-                ? 1
-                : std::pow(1 + count_exchanged(*program).second, traffic_exponent));
+           std::pow(1 + traffic_of(model, blocks), traffic_exponent) * idling(*fewest, blocks);
+  }
+
+  // If each block had a member of its own.
+  double traffic_of(const CostModel& model, std::uint32_t blocks) const {
+    return model.program(GangRates(problem_.profile, model.element(), blocks)).slice.bytes_sent;
+  }
+
+  // On a busy cluster the allocator chooses the gang, and its size seldom divides the blocks. All
+  // members then wait for those that have one block more, unless other nodes can use their cores.
+  double idling(Rank fewest, std::uint32_t blocks) const {
+    if (fewest == 1 || problem_.share >= 1 || problem_.fixed_gang || problem_.is_crowded())
+      return 1;
+    return 1 + kUsualGangOverFewest * fewest / blocks / 2;
   }
 
   double flops_of_sweep() const {
@@ -294,8 +281,6 @@ class Search {
                        backward::count_multiply_adds(plan.program);
     prediction.width =
         std::max(0.0, std::log2(kept_share(plan.program.charges) * schedule_.widest()));
-    if (const auto [padded, entries] = count_exchanged(plan.program); padded > 0)
-      prediction.bytes_sent *= entries / padded;
     count_as_dense(prediction);
     return plan;
   }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "plan/cost/cost_model.h"
+#include "plan/liveness.h"
 #include "plan/testing/examples.h"
 
 namespace harrow {
@@ -37,6 +39,43 @@ TEST(LayOutInSectors, APlanThatInsistsOnThemIsPredictedForTheWholeOfABusyCluster
   const Plan plan = make_plan(lattice.network, cluster, options);
   ASSERT_FALSE(plan.program.sector_phases.empty());
   EXPECT_LT(plan.prediction.time, plan.prediction.work / 4);
+}
+
+TEST(LayOutInSectors, TheCostModelSendsNoPadding) {
+  const layout::Example lattice = layout::strip_example(12, 30, 4);
+  const ClusterProfile cluster{.nodes = 64, .memory = 64 * MiB};
+  PlanOptions options = with_parity(lattice);
+  options.symmetry->charges.bases = {{0, 0, 0, 1}};
+  options.insists_on_symmetry = true;
+  options.gang_size = 64;
+  const Plan plan = make_plan(lattice.network, cluster, options);
+  const ProgramCost cost =
+      CostModel(plan.program, cluster).program(GangRates(cluster, plan.program.element, 64));
+  double with_padding = 0;
+  for (const Operation& operation : plan.program.operations) {
+    const auto* phase = std::get_if<Phase>(&operation.action);
+    if (!phase) continue;
+    const Value& result = plan.program.values[phase->result];
+    with_padding += share_sent(phase->block_modes, result.block_modes, 64) *
+                    whole_elements(result) * sizeof(Complex);
+  }
+  EXPECT_LT(cost.slice.bytes_sent, 0.98 * with_padding);
+  EXPECT_DOUBLE_EQ(cost.slice.bytes_sent, plan.prediction.bytes_sent);
+}
+
+// With 256 blocks, a gang of 30 waits for those that have nine, while the mean is 8.5.
+TEST(LayOutInSectors, ABusyClusterOfSeparateHostsGetsBlocksThatAnyGangCanShare) {
+  const layout::Example lattice = layout::strip_example(14, 20, 4);
+  ClusterProfile cluster{.nodes = 96, .memory = 512 * MiB, .threads = 2};
+  cluster.rates.network_bytes_per_node = 2e8;
+  PlanOptions options = with_parity(lattice);
+  options.share = 1.0 / 16;
+  options.insists_on_symmetry = true;
+  const Plan plan = make_plan(lattice.network, cluster, options);
+  std::uint64_t blocks = 0;
+  for (const Value& value : plan.program.values)
+    blocks = std::max(blocks, volume(value.block_modes));
+  EXPECT_GE(blocks, 16 * plan.min_nodes);
 }
 
 TEST(LayOutInSectors, AfterTheDeadlineItSlicesNoFurtherButStillPlansWhatFits) {

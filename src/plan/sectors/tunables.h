@@ -95,6 +95,8 @@ inline constexpr double kMostSlicingOverhead = 32, kSlicingPower = 8;
 inline constexpr double kSmallBlockElements = 1 << 13;
 // Programs are ranked by their time, times this power of their memory.
 inline constexpr double kMemoryExponent = 0.25;
+// On a busy cluster a gang is about so many times the smallest.
+inline constexpr double kUsualGangOverFewest = 1.5;
 // Once that is worse by this ratio than with fewer blocks, more will not help.
 inline constexpr double kClearlyTooManyBlocks = 1.1;
 // Out of patience, a job that does not fit with so many times the fewest blocks is given up.
