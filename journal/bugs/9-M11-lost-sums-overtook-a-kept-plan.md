@@ -31,4 +31,4 @@ Sums that all their holders deny no longer count when the job chooses between it
 
 ## Cost
 
-The holders read each sum once more, and a kept plan stays a second longer for each 64 sums.
+The holders read each sum once more, and a kept plan stays a second longer for each 64 sums. Sums of up to 2 KiB are in the ledger, and are not asked for. At first they were, and a short job then ended before it had dropped its old plan.

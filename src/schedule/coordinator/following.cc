@@ -195,7 +195,8 @@ void Coordinator::settle_kept_plans(Snapshot& snapshot) {
     return !may_be_needed && present.has_overtaken(other);
   };
   if (std::ranges::none_of(kept, is_overtaken)) return unconfirmed_sums_.reset();
-  if (!unconfirmed_sums_) unconfirmed_sums_ = book_.done();
+  const bool are_in_ledger = job_.shape.sum_bytes <= kInlineBytes;
+  if (!unconfirmed_sums_) unconfirmed_sums_ = are_in_ledger ? TaskSet{} : book_.done();
   if (!unconfirmed_sums_->empty()) return;
   unconfirmed_sums_.reset();
   std::erase_if(kept, [&](const Attempt& other) {

@@ -34,7 +34,8 @@ struct Scene {
                          .runs = static_cast<std::uint32_t>(1 + world.below(2)),
                          .min_nodes = min_nodes,
                          .gang_size = nodes,
-                         .work = nodes * time};
+                         .work = nodes * time,
+                         .sum_bytes = sum_bytes};
     nature.steps_per_node_second = 10'000 / shape.work.count();
     nature.following = {nodes, keeps_work};
     return cluster.submit("ann", shape, nature);
@@ -104,6 +105,7 @@ struct Scene {
   World& world = cluster.world();
   bool keeps_work = true;
   std::uint64_t slices = 1;
+  Bytes sum_bytes = 0;
   JobId job;
 };
 
@@ -196,6 +198,7 @@ TEST(FollowingTheCluster, SumsThatAreLostOrOutOfReachOvertakeNoKeptPlan) {
     are_lost = !are_lost;
     scene.keeps_work = false;
     scene.slices = 64;
+    scene.sum_bytes = MiB;
     scene.job = scene.submit(kNodes - 2, kNodes, Seconds{3000}, {.can_go_on = false});
     ASSERT_TRUE(scene.within(1e4, [&] { return scene.seen().progress.fraction_done > 0.7; }));
     scene.lose_all_but(kNodesLeft);
