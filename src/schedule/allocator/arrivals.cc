@@ -1,6 +1,17 @@
 #include "schedule/allocator/arrivals.h"
 
+#include "schedule/tunables.h"
+
 namespace harrow::schedule {
+namespace {
+
+// A gang does not regroup for one node more, so it starts at a size that sends fewer bytes.
+std::size_t aligned_up(std::size_t size, const JobShape& shape) {
+  const auto next = std::ranges::lower_bound(shape.aligned_sizes, size);
+  return next != shape.aligned_sizes.end() && *next <= (1 + kMostAlignment) * size ? *next : size;
+}
+
+}  // namespace
 
 void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, std::size_t nodes,
                              const Planners& planners) {
@@ -13,8 +24,9 @@ void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, 
   const std::size_t share =
       nodes / (admitted + kSharesPerArrival * (planners.size() - just_accepted));
   for (Applicant& job : jobs) {
-    if (job.now - job.entry->accepted_at < kLongestWaitForArrivals && !job.recovering())
-      job.target = std::min(job.target, std::max({share, job.need(), job.held()}));
+    if (job.now - job.entry->accepted_at >= kLongestWaitForArrivals || job.recovering()) continue;
+    const std::size_t most = aligned_up(std::max(share, job.need()), job.entry->shape);
+    job.target = std::min(job.target, std::max(most, job.held()));
   }
 }
 
