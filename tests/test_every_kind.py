@@ -179,6 +179,12 @@ def narrow(given, client):
     return contract(tensors, client=client, gang_size=4, probe=False), given.exact
 
 
+def narrow_sectors(given, client, **options):
+    tensors, factor = on_a_lattice(given, 18)
+    result = contract(tensors, client=client, gang_size=4, symmetry=True, **options)
+    return result, given.times(factor)
+
+
 def wide(kind):
     return functools.partial(kind, precision="wide")
 
@@ -194,12 +200,14 @@ KINDS = {
     "sectors": sectors,
     "mirror": mirror,
     "48-bit exchanges": narrow,
+    "48-bit sectors": narrow_sectors,
     "wide": wide(closed),
     "wide batch": wide(batch),
     "wide samples": wide(samples),
     "wide environments": wide(environments),
 }
-FEWER_SEEDS = {"mirror": 100, "48-bit exchanges": 2}  # Their jobs are large.
+# Their jobs are large.
+FEWER_SEEDS = {"mirror": 100, "48-bit exchanges": 2, "48-bit sectors": 1}
 
 # Where a guard is left out, and why. The kind must pass every input all the same.
 GAPS = {
@@ -208,6 +216,7 @@ GAPS = {
     "samples": "Lanes have no gauge: they add noise to each sum, which is on no grid.",
     "wide": "Likewise. Sweeps, sectors, the mirror and 48 bits have no wide form at all.",
     "48-bit exchanges": "They have no loud run: a job that needs one begins again with all bits.",
+    "48-bit sectors": "Likewise.",
 }
 
 
@@ -221,7 +230,7 @@ def slow_links():
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_hard_input_is_right_or_raises_in_every_kind_of_job(request, kind, name):
     inputs, run = itertools.islice(INPUTS[name](), FEWER_SEEDS.get(kind)), KINDS[kind]
-    if run is narrow:
+    if run in (narrow, narrow_sectors):
         run = functools.partial(run, client=request.getfixturevalue("slow_links"))
     must_answer = ("double", "wide") if kind.startswith("wide") else ("double",)
     beyond = 0
@@ -242,6 +251,15 @@ def test_sectors_and_the_mirror_are_really_used(name):
         path = sweep_path(len(tensors))
         plan = harrow.plan(*zip(*tensors, strict=True), (), optimize=path, symmetry=True, threads=1)
         assert words in str(plan)
+
+
+def test_sectors_really_send_48_bits(slow_links):
+    given = Input([(np.array([1.0, -2.0]), "a"), (np.array([3.0, 1.0]), "a")], (Fraction(1), 0))
+    (fewer, exact), (whole, _) = (
+        narrow_sectors(given, slow_links, tolerance=tolerance) for tolerance in (1e-10, 9e-11)
+    )
+    assert error_of(fewer, exact) < fewer.error_estimate
+    assert fewer.stats.bytes_sent < 0.8 * whole.stats.bytes_sent
 
 
 # A gauge that failed to cancel would be off by several percent, and raise a false alarm.
