@@ -34,7 +34,7 @@ ClusterProfile with_narrow_links(ClusterProfile profile) {
   const double converting = (1 + 1.0 / profile.threads) / kNarrowingRate;
   for (const auto link : {&Rates::network_bytes_per_node, &Rates::network_bytes_per_link}) {
     double& rate = profile.rates.*link;
-    rate = 1 / (narrow_group_bytes(kNarrowBits) / (kWideGroupBytes * rate) + converting);
+    rate = 1 / (kNarrowGroupBytes / (kWideGroupBytes * rate) + converting);
   }
   return profile;
 }

@@ -1,5 +1,5 @@
-// Doubles in 48 bits each or fewer, for exchanges that the links bound. A *group* of 32 shares the
-// exponent of its largest, so the error is relative to that, and not to each number.
+// Doubles in 48 bits each, for exchanges that the links bound. A *group* of 32 shares the exponent
+// of its largest, so the error is relative to that, and not to each number.
 //
 // A random fraction of the group's last place is added before rounding, and taken off again after
 // widening (subtractive dither). The error is then spread evenly over one last place, whatever the
@@ -7,7 +7,6 @@
 // even on a number far below the last place. Zeros stay zeros.
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -17,33 +16,19 @@ namespace harrow {
 
 inline constexpr std::size_t kNumbersInGroup = 32;
 inline constexpr Bytes kWideGroupBytes = 8 * kNumbersInGroup;
-// The widths that a group's numbers may have, in bits.
-inline constexpr unsigned kNarrowBits = 48, kFewestNarrowBits = 16, kNarrowBitsStep = 4;
-// With 48 bits, a number moves by at most about this share of its group's largest, or else by the
-// second figure. Each bit less doubles the first.
+inline constexpr Bytes kNarrowGroupBytes = 6 * kNumbersInGroup + 2;
+// A number moves by at most about this share of its group's largest, or else by the second figure.
 inline constexpr double kNarrowRounding = 0x1p-47, kLeastNarrowRounding = 0x1p-960;
 
-constexpr Bytes narrow_group_bytes(unsigned bits) {
-  return bits * kNumbersInGroup / 8 + 2;
-}
-
-// Each takes one group of finite numbers. `from` and `to` may overlap, and need no alignment.
+// Each converts one group of finite numbers. `from` and `to` may overlap, and need no alignment.
 struct NarrowKernels {
   using Kernel = void (*)(const std::byte* from, std::byte* to, std::uint64_t seed);
-  struct Pair {
-    Kernel narrow;
-    Kernel widen;  // With the seed that narrowed it.
-  };
 
-  const Pair& of(unsigned bits) const {
-    return by_width[(bits - kFewestNarrowBits) / kNarrowBitsStep];
-  }
-
-  std::array<Pair, (kNarrowBits - kFewestNarrowBits) / kNarrowBitsStep + 1> by_width;
-  int (*largest_log2)(const std::byte* from);  // Rounded down. It is -1023 for zeros.
+  Kernel narrow;
+  Kernel widen;  // With the seed that narrowed it.
 };
 
 // They give the same bits on every processor.
-const NarrowKernels& narrow_kernels();
+NarrowKernels narrow_kernels();
 
 }  // namespace harrow

@@ -20,8 +20,7 @@ namespace harrow {
 // tells it from the exchange's others. Both are the same at both ends. For any thread.
 class NarrowPieces {
  public:
-  // `bits` is the mean width of the numbers.
-  explicit NarrowPieces(Dither dither, unsigned bits = kNarrowBits);
+  explicit NarrowPieces(Dither dither);
   // None if the exchange that ends this phase keeps all bits.
   static std::optional<NarrowPieces> if_planned(const Plan& plan, const Phase& phase,
                                                 Dither dither);
@@ -39,14 +38,8 @@ class NarrowPieces {
   static void note_in(Magnitude& magnitude);
 
  private:
-  bool is_graded(Bytes length) const;
-  Bytes packed_bytes(Bytes length) const;  // Of the groups.
-  // Calls `visit` with each group's numbers, width and seed.
-  template <typename Visit>
-  void for_each_group(Allocation& piece, Bytes length, std::uint64_t number, Visit visit) const;
-
   Dither dither_;
-  unsigned bits_;
+  NarrowKernels kernels_ = narrow_kernels();
 };
 
 }  // namespace harrow
