@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <ranges>
+#include <unordered_map>
 
 #include "plan/order/path.h"
 #include "plan/order/tunables.h"
@@ -29,6 +30,7 @@ class Front {
   void start(const Legs& legs, const Tensors& waiting) {
     for (const TensorId tensor : waiting) waits_[tensor] = true;
     settle(legs);
+    spared_.clear();
   }
 
   // The step has been taken, and has left these legs.
@@ -51,6 +53,10 @@ class Front {
   }
 
   Step step() const { return steps_.back(); }
+
+  // No advance sums these, until others are spared.
+  void spare(Indices indices) { spared_ = std::move(indices); }
+  bool spares_some() const { return !spared_.empty(); }
 
   void add(TensorId tensor) {
     waits_[tensor] = false;
@@ -97,7 +103,8 @@ class Front {
     }
     const Step now = step();
     const bool is_light = now.operand() <= (before == 0 ? kWidestRegrouped : kWidestFused);
-    if (sums(index) && is_light && now.growth() <= growth + kWidthTolerance) return true;
+    const bool spares = std::ranges::none_of(spared_, [&](IndexId one) { return sums(one); });
+    if (sums(index) && is_light && spares && now.growth() <= growth + kWidthTolerance) return true;
     keep_first(before);
     return false;
   }
@@ -106,6 +113,7 @@ class Front {
   std::vector<bool> waits_;                  // By tensor.
   std::vector<std::uint32_t> held_, tried_;  // By index: pins in the running tensor, and the step.
   Legs legs_;
+  Indices spared_;
   Tensors tensors_;  // These two are the step's, in the order in which they came.
   Indices indices_;
   std::vector<Step> steps_{1};  // Before its first tensor, and after each.
@@ -140,15 +148,21 @@ class Tile {
 
 class Fuser {
  public:
-  Fuser(const Graph& graph, PathBuilder& path, Random& random, Effort& effort)
-      : path_(path), random_(random), effort_(effort), front_(graph) {}
+  Fuser(const Graph& graph, double local_width, PathBuilder& path, Random& random, Effort& effort)
+      : graph_(graph),
+        local_width_(local_width),
+        path_(path),
+        random_(random),
+        effort_(effort),
+        front_(graph) {}
 
   // Where no index can be summed without widening the tensor, the old order decides.
   TensorId absorb(TensorId running, const Tensors& old_order) {
     front_.start(path_.legs(running), old_order);
+    note_sums(old_order);
     for (const TensorId next : old_order) {
       while (front_.waits(next)) {
-        choose_step();
+        choose_sparing_step();
         if (front_.tensors().empty()) front_.add(next);
         running = take_step(running);
       }
@@ -157,6 +171,48 @@ class Fuser {
   }
 
  private:
+  void note_sums(const Tensors& old_order) {
+    summed_at_.clear();
+    std::unordered_map<IndexId, std::uint32_t> pins;
+    for (const Leg leg : front_.legs()) pins[leg.index] = leg.pins;
+    for (std::size_t place = 0; place < old_order.size(); ++place) {
+      for (const Leg leg : graph_.legs(old_order[place])) {
+        pins[leg.index] += leg.pins;
+        if (pins[leg.index] == graph_.indices().pins[leg.index]) summed_at_[leg.index] = place;
+      }
+    }
+  }
+
+  // Those that the old order sums last, and enough of them to tell a gang's members apart.
+  Indices indices_to_spare() const {
+    Legs legs = front_.legs();
+    double width = width_of(legs, graph_.indices().widths);
+    if (width <= local_width_) return {};
+    std::ranges::sort(legs, std::greater(), [&](Leg leg) {
+      const auto found = summed_at_.find(leg.index);
+      return std::pair(found == summed_at_.end() ? SIZE_MAX : found->second, leg.index);
+    });
+    Indices spared;
+    for (auto leg = legs.begin(); leg != legs.end() && width > local_width_; ++leg) {
+      spared.push_back(leg->index);
+      width -= front_.width(leg->index);
+    }
+    return spared;
+  }
+
+  // The same indices are spared for as long as any step can do without them.
+  void choose_sparing_step() {
+    const auto try_step = [&] {
+      choose_step();
+      return !front_.tensors().empty();
+    };
+    if (front_.spares_some() && try_step()) return;
+    front_.spare(indices_to_spare());
+    if (front_.spares_some() && try_step()) return;
+    front_.spare({});
+    choose_step();
+  }
+
   void choose_step() {
     best_.clear();
     best_merit_ = 0;
@@ -204,10 +260,13 @@ class Fuser {
     return running;
   }
 
+  const Graph& graph_;
+  const double local_width_;
   PathBuilder& path_;
   Random& random_;
   Effort& effort_;
   Front front_;
+  std::unordered_map<IndexId, std::size_t> summed_at_;  // Places in the old order.
   Tile tile_;
   std::array<std::uint64_t, 1024> seen_{};  // The keys of recent steps.
   Tensors best_;
@@ -254,10 +313,11 @@ bool is_worth_fusing(const Graph& graph) {
   return hyper > kLeastHyperShare * bonds;
 }
 
-SsaPath fused_path(const Graph& graph, const SsaPath& path, Random& random, Effort& effort) {
+SsaPath fused_path(const Graph& graph, const SsaPath& path, double local_width, Random& random,
+                   Effort& effort) {
   const std::vector<Node> nodes = nodes_of(graph, path);
   PathBuilder builder(graph);
-  Fuser fuser(graph, builder, random, effort);
+  Fuser fuser(graph, local_width, builder, random, effort);
   Tensors renamed(nodes.size());
   for (TensorId id = 0; id < nodes.size(); ++id) {
     if (id < graph.size()) renamed[id] = id;

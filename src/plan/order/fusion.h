@@ -13,6 +13,12 @@
 // Annealing cannot find that, since it moves one tensor at a time. Here each step sums a few of the
 // running tensor's indices, and then every new index that it can sum without widening the tensor.
 // The step that sums the most for its cost is taken. Nothing here knows of qubits, or of time.
+//
+// A fused step ties several qubits together, so the steps that depend on a qubit spread twice as
+// fast as its gates do. A gang must exchange its tensor when no step can do without the indices
+// that tell its members apart. So if the tensor needs a gang, a few indices are *spared*: none of
+// them is summed until no other step is left. The layout then finds those long stretches
+// (layout/reorder.h).
 #pragma once
 
 #include "plan/order/effort.h"
@@ -24,7 +30,9 @@ namespace harrow::order {
 // Whether enough indices are on more than two tensors for that to gain.
 bool is_worth_fusing(const Graph& graph);
 
-// Changes only the steps in which a large tensor absorbs a small one.
-SsaPath fused_path(const Graph& graph, const SsaPath& path, Random& random, Effort& effort);
+// Changes only the steps in which a large tensor absorbs a small one. It spares the indices
+// beyond `local_width`.
+SsaPath fused_path(const Graph& graph, const SsaPath& path, double local_width, Random& random,
+                   Effort& effort);
 
 }  // namespace harrow::order

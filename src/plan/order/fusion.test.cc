@@ -31,12 +31,26 @@ Network diagonal_circuit(std::size_t qubits, const Pairs& gates, std::size_t ope
   return network;
 }
 
-SsaPath fused(const Network& network, const SsaPath& path) {
+// On a square of qubits.
+Pairs hundred_cycles(std::size_t side) {
+  Pairs gates;
+  for (std::size_t cycle = 0; cycle < 100; ++cycle) {
+    for (std::size_t line = 0; line < side; ++line) {
+      for (std::size_t place = (line + cycle / 2) % 2; place + 1 < side; place += 2) {
+        const auto at = [&](auto i) { return cycle % 2 ? line * side + i : i * side + line; };
+        gates.emplace_back(at(place), at(place + 1));
+      }
+    }
+  }
+  return gates;
+}
+
+SsaPath fused(const Network& network, const SsaPath& path, double local_width) {
   const PlanOptions options;
   Budget budget(options, {});
   Effort effort(budget);
   Random random(1);
-  return fused_path(Graph(network), path, random, effort);
+  return fused_path(Graph(network), path, local_width, random, effort);
 }
 
 TEST(Fusion, JoinsAllTheTensorsAndWidensNothing) {
@@ -46,7 +60,8 @@ TEST(Fusion, JoinsAllTheTensorsAndWidensNothing) {
     Pairs gates(random.below(200));
     for (auto& pair : gates) pair = {random.below(qubits), random.below(qubits)};
     const Network network = diagonal_circuit(qubits, gates, random.below(qubits));
-    const SsaPath path = fused(network, path_in_given_order(network));
+    const SsaPath path = fused(network, path_in_given_order(network),
+                               seed % 2 == 0 ? INFINITY : qubits - random.below(qubits));
     check_path(path, network.inputs.size());
     EXPECT_LE(cost_of(network, path).width, qubits + kWidthTolerance) << "seed " << seed;
   }
@@ -54,18 +69,23 @@ TEST(Fusion, JoinsAllTheTensorsAndWidensNothing) {
 
 TEST(Fusion, ADiagonalGateAndItsRotationsTakeUnderTwoMultiplyAdds) {
   constexpr std::size_t kSide = 5;
-  Pairs gates;
-  for (std::size_t cycle = 0; cycle < 100; ++cycle) {
-    for (std::size_t line = 0; line < kSide; ++line) {
-      for (std::size_t place = (line + cycle / 2) % 2; place + 1 < kSide; place += 2) {
-        const auto at = [&](auto i) { return cycle % 2 ? line * kSide + i : i * kSide + line; };
-        gates.emplace_back(at(place), at(place + 1));
-      }
-    }
-  }
+  const Pairs gates = hundred_cycles(kSide);
   const Network network = shuffled(diagonal_circuit(kSide * kSide, gates));
   const Plan plan = make_plan(network, {.nodes = 32, .memory = 64 * MiB}, {});
   EXPECT_LT(plan.prediction.flops / 8 / 0x1p25 / gates.size(), 2);
+}
+
+TEST(Fusion, OnSlowLinksAGangExchangesSeldom) {
+  const Network network = shuffled(diagonal_circuit(36, hundred_cycles(6)));
+  ClusterProfile cluster{.nodes = 32, .memory = 256 * GiB, .threads = 64};
+  cluster.rates.network_bytes_per_node = cluster.rates.network_bytes_per_link = 12.5e9;
+  double tensors_sent = 0;
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    const Plan plan =
+        make_plan(network, cluster, {.budget = Seconds(0), .seed = seed, .gang_size = 8});
+    tensors_sent += plan.prediction.bytes_sent / 0x1p36 / sizeof(Complex) / 3;
+  }
+  EXPECT_LT(tensors_sent, 26);  // Without sparing it is 30.
 }
 
 }  // namespace

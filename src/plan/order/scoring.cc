@@ -39,6 +39,7 @@ Scoring::Scoring(const ClusterProfile& profile, const PlanOptions& options, Elem
       min_slices_(options.min_slices),
       max_width_(options.max_width.value_or(kHopelessWidth)),
       node_width_(widest_fitting(profile, element, 1)),
+      local_width_(sent_element_ * link_optimism_ >= kDearElement ? node_width_ : INFINITY),
       cluster_width_(widest_fitting(profile, element, options.gang_size.value_or(profile.nodes))),
       node_elements_(std::exp2(node_width_)),
       replicated_(std::exp2(node_width_ - kReplicatedMargin)),

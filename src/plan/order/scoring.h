@@ -143,6 +143,10 @@ class Scoring {
   // Whether the plan is for real nodes, and so is refused if it takes absurdly long.
   bool limits_time() const { return objective_ == Objective::kTime && std::isfinite(node_width_); }
 
+  // log2 of the most elements that a long stretch of steps should touch: those of one node, if
+  // sending them is dear. Otherwise infinite.
+  double local_width() const { return local_width_; }
+
   // log2 of the most elements that surely fit the whole cluster.
   double cluster_width() const { return cluster_width_; }
 
@@ -187,6 +191,7 @@ class Scoring {
   double min_slices_;
   double max_width_;
   double node_width_;
+  double local_width_;
   double cluster_width_;
   double node_elements_;
   double most_aversion_ = 1;

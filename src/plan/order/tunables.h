@@ -142,6 +142,9 @@ inline constexpr double kWidestFused = 9;
 inline constexpr double kTileWidth = 12, kWorkOfTileBit = 1.5;
 // Steps whose merits are within this ratio are chosen at random.
 inline constexpr double kFusionNoise = 1.05;
+// Sparing indices takes about 4% more flops. That pays if sending an element takes as long as so
+// many multiply-adds. On one host it takes 80 for each thread, and on a node of 64 cores about 600.
+inline constexpr double kDearElement = 300;
 
 // ---- Scoring
 
