@@ -25,7 +25,7 @@ By reading, any error while the mark was read counted as "no mark". The mark was
 
 - The mark holds 32 KiB of the disk beyond its end. Whatever writes over a file truncates it first, which frees that room. `chown`, `chmod` and `mv` do not. A second file says whether the file system gave the room. At first the mark itself did, and an independent test of the fix showed that format 9 then took it for damaged, and missed a copy after an upgrade had been taken back.
 - `rsync` skips the unchanged mark, and replaces the log's files with ones that have their old times. A file that was last written before it was born can only come from such a tool. It counts if it was born after the mark, so an adopted copy does not show again.
-- `rsync --inplace` and `rsync -rc` leave neither of those traces, as an independent test showed. But etcd reserves 64 MB for a file of its log and writes only records, while they write the whole file. So a log whose last page is zeros that were *written*, as `FIEMAP` tells, is a copy if it has changed since the mark was made.
+- `rsync --inplace` and `rsync -rc` leave neither of those traces, as an independent test showed. But etcd reserves 64 MB for a file of its log and writes only records, while they write the whole file. So a log whose last page is zeros that were *written*, as `FIEMAP` tells, is a copy if it has changed since the mark was made. etcd reserves that room anew at each start. A recovery's trial is such a copy too, so the mark looks at the data from before a trial.
 - A mark that cannot be read counts as a copy's for this start, and is left as it is.
 
 ## What is left

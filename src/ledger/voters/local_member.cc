@@ -65,7 +65,7 @@ bool is_shortage(const std::exception& error) {
 LocalMember::LocalMember(LocalMemberConfig config, Gateway& gateway, RosterKeeper& rosters)
     : config_(std::move(config)),
       folder_(config_.folder),
-      birthmark_(config_.folder.parent_path(), folder_.data()),
+      birthmark_(config_.folder.parent_path(), folder_.data_without_trial()),
       gateway_(gateway),
       rosters_(rosters),
       occupied_(folder_.has_data()) {}

@@ -36,6 +36,32 @@ TEST(LocalMember, StartsOnlyOnItsLatestBallotAndNeverByItself) {
   EXPECT_TRUE(local_member->report().log);
 }
 
+// Either has a log whose zeros were written out, as a copy that was put back has.
+TEST(LocalMember, NeitherAnInterruptedTrialNorOneThatHasServedMakesItsFolderACopy) {
+  const TemporaryFolder folder;
+  const Address node = random_loopback_addresses(1)[0];
+  Gateway gateway(ledger_credentials("test", node.ip));
+  RosterKeeper rosters(folder.path() / "roster");
+  const LocalMemberConfig config{folder.path() / "member", node};
+  std::optional<LocalMember> member(std::in_place, config, gateway, rosters);
+  const auto serve = [&](const StartMember& order) {
+    member->start(order);
+    EXPECT_TRUE(eventually([&] { return member->observe().has_value(); }));
+    member->freeze(Ballot{1});
+  };
+  serve({member->report().ballot, Mode::kFound, 0, {{.node = node}}});
+
+  MemberFolder files(config.folder);
+  files.begin_trial();
+  EXPECT_FALSE(member.emplace(config, gateway, rosters).is_in_copy());
+
+  files.undo_trial();
+  files.begin_trial();
+  files.end_trial();
+  serve({member->report().ballot, Mode::kResume});
+  EXPECT_FALSE(member.emplace(config, gateway, rosters).is_in_copy());
+}
+
 TEST(LocalMember, RemembersAClaimedEraAndJoinsNoLedgerThatIsSuperseded) {
   const TemporaryFolder folder;
   const Address node = random_loopback_addresses(1)[0];

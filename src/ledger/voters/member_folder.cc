@@ -138,6 +138,11 @@ void MemberFolder::undo_trial() {
   fs::remove_all(original());
 }
 
+Path MemberFolder::data_without_trial() const {
+  std::error_code ignored;
+  return fs::exists(etcd_data_in(original()), ignored) ? etcd_data_in(original()) : data();
+}
+
 Path MemberFolder::new_place_aside() const {
   const Path place = folder_ / "set-aside" / random_hex(8);
   spdlog::warn("this node's former copy of the ledger is kept in {}", place.string());

@@ -38,6 +38,7 @@ class MemberFolder {
   void begin_trial_anew();
   void end_trial();
   void undo_trial();
+  Path data_without_trial() const;  // Where the data lies that undoing it would leave.
 
  private:
   Path original() const { return folder_ / "before-recovery"; }
