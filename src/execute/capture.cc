@@ -232,8 +232,9 @@ std::vector<Checksum> checksums_of(Context& context, const Contents& contents,
 // Reads consecutive records from stretches of the captures. For one thread.
 class RecordReader {
  public:
-  RecordReader(const Contents& contents, Checkpoint::Reader read)
-      : contents_(contents), read_(std::move(read)) {}
+  // It reads through `room` if that is any larger than a buffer of its own.
+  RecordReader(const Contents& contents, Checkpoint::Reader read, std::span<std::byte> room)
+      : contents_(contents), read_(std::move(read)), room_(room) {}
 
   void seek(Rank rank, Bytes offset, Bytes length) {
     rank_ = rank;
@@ -256,11 +257,13 @@ class RecordReader {
   void fill(std::span<std::byte> into) {
     while (!into.empty()) {
       if (unread_.empty()) {
-        if (into.size() >= kCaptureBufferBytes) return fetch(into);
+        const Bytes most = std::max<Bytes>(room_.size(), kCaptureBufferBytes);
+        if (into.size() >= most) return fetch(into);
         HARROW_CHECK(next_ < end_);
-        buffer_.resize(std::min(kCaptureBufferBytes, end_ - next_));
-        fetch(buffer_);
-        unread_ = buffer_;
+        const Bytes size = std::min(most, end_ - next_);
+        if (size > room_.size()) buffer_.resize(size);
+        unread_ = size > room_.size() ? std::span(buffer_) : room_.first(size);
+        fetch(unread_);
       }
       const std::size_t count = std::min(into.size(), unread_.size());
       std::copy_n(unread_.begin(), count, into.begin());
@@ -279,6 +282,7 @@ class RecordReader {
 
   const Contents& contents_;
   const Checkpoint::Reader read_;
+  const std::span<std::byte> room_;
   Rank rank_ = 0;
   Bytes next_ = 0;
   Bytes end_ = 0;
@@ -317,9 +321,14 @@ class Restore {
         supply_pages(pages, stop);
       });
     }
-    Workers(streams_).for_each(streams_, [this](std::uint64_t stream) {
+    Pool& pool = context_.values.pool();
+    const Bytes free = std::min(pool.free_bytes(), streams_ * kRestoreReadBytes);
+    Allocation spare = free > 0 ? pool.allocate(free) : Allocation();
+    const std::span<std::byte> room = idle_room(spare);
+    const Bytes each = std::min(room.size() / streams_, kRestoreReadBytes);
+    Workers(streams_).for_each(streams_, [&](std::uint64_t stream) {
       try {
-        run_stream(stream);
+        run_stream(stream, room.subspan(stream * each, each));
       } catch (...) {
         failed_ = true;
         throw;
@@ -329,9 +338,19 @@ class Restore {
   }
 
  private:
-  void run_stream(std::uint64_t stream) {
-    const bool large = context_.bound.large_streams > 0;
-    RecordReader reader(contents_, checkpoint_.open(large ? kLargeReadAhead : 0));
+  // Nothing is computed meanwhile, so large reads need no memory beyond the member's bound.
+  std::span<std::byte> idle_room(Allocation& spare) const {
+    std::span<std::byte> largest = context_.values.workspace();
+    if (spare.stretches().empty()) return largest;
+    for (const std::span<std::byte> stretch : spare.writable()) {
+      if (stretch.size() > largest.size()) largest = stretch;
+    }
+    return largest;
+  }
+
+  void run_stream(std::uint64_t stream, std::span<std::byte> room) {
+    const bool reads_ahead = context_.bound.large_streams > 0 && room.size() < kLargeReadAhead;
+    RecordReader reader(contents_, checkpoint_.open(reads_ahead ? kLargeReadAhead : 0), room);
     if (stream == 0) read_head(reader);
     for (std::size_t place = 0; place < contents_.blocked.size(); ++place) {
       if (wanted_.contains(contents_.blocked[place].id)) read_share(reader, place, stream);

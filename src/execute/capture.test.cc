@@ -62,6 +62,39 @@ TEST_F(ExecutorTest, ResumesFromAnyCheckpointOnAGangOfAnotherSize) {
   EXPECT_GT(resumed, 100u);
 }
 
+struct CountedCheckpoint : FileCheckpoint {
+  Reader open(Bytes read_ahead) override {
+    return [this, read = FileCheckpoint::open(read_ahead)](Rank rank, Bytes offset,
+                                                           std::span<std::byte> into) {
+      ++reads;
+      bytes += into.size();
+      read(rank, offset, into);
+    };
+  }
+
+  std::atomic<Bytes> reads = 0, bytes = 0;
+};
+
+// Each read is a round trip to other hosts.
+TEST_F(ExecutorTest, ASmallMemberRestoresInFewLargeReads) {
+  const Problem problem(order::testing::peps_norm(order::testing::Lattice::kSquare, 10, 10));
+  const SsaPath by_rows = order::testing::path_in_given_order(problem.network);
+  const Plan plan = make_plan(problem.network, {.nodes = 2, .memory = 96 * MiB},
+                              {.path = by_rows, .gang_size = 2});
+  std::vector<RangeTask> tasks = all_ranges(problem, plan);
+  const FileCheckpoint largest = std::ranges::max(
+      take_checkpoints(problem, plan, 2, tasks[0]), {},
+      [](const FileCheckpoint& one) { return std::filesystem::file_size(one.captures[1]); });
+  CountedCheckpoint counted;
+  static_cast<FileCheckpoint&>(counted) = largest;
+  const std::string sum = read_file(tasks[0].sum_file);
+  std::filesystem::remove(tasks[0].sum_file);
+  tasks[0].resume_from = &counted;
+  run_gang(problem, plan, 2, tasks);
+  EXPECT_EQ(read_file(tasks[0].sum_file), sum);
+  EXPECT_GT(counted.bytes / counted.reads, 2 * kCaptureBufferBytes) << counted.bytes;
+}
+
 // Notes the operations that were begun, and not yet complete, while bytes were sent.
 struct SendWatcher : Supervisor {
   void reached(const Position& position, const ExecutionStats&) override {

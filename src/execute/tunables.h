@@ -25,7 +25,10 @@ inline constexpr Bytes kHostMessageBytes = 1 * MiB, kHostMessagesInWindow = 4;
 // Captures are written and read through this much. A read may be a request to another node, so it
 // must be large enough to hide a round trip.
 inline constexpr Bytes kCaptureBufferBytes = 512 * KiB;
-// A large member asks for this much at a time. A reader then waits for the slowest of six holders,
+// A restore asks for this much at a time where the pool has it idle. Each read waits for a round
+// trip, which takes over 10 ms between busy hosts.
+inline constexpr Bytes kRestoreReadBytes = 8 * MiB;
+// A large member asks for at least this much. A reader then waits for the slowest of six holders,
 // so each stream has a second one that keeps the link busy meanwhile.
 inline constexpr Bytes kLargeReadAhead = 4 * MiB;
 inline constexpr unsigned kReadersPerStream = 2;
