@@ -249,6 +249,13 @@ inline constexpr std::size_t kSelfSufficientGang = 8;
 inline constexpr std::size_t kSelfSufficientHosts = 4;
 // Forming a gang and fetching its files, besides the checkpoint that regrouping needs.
 inline constexpr Seconds kRegroupTime{1};
+// A gang that is to be formed anew computes nothing during its last save, for at most this long.
+// That keeps it from its next step no longer than a failure would, which takes as long to notice.
+inline constexpr Seconds kLongestStandForASave{15};
+// If further members helped in full, which they do not, growing must save this many times its cost.
+inline constexpr double kGainPerCostOfGrowth = 1.5;
+// In a job's pace, its prediction counts as much as this share of a run that was measured.
+inline constexpr double kWeightOfPrediction = 0.02;
 // A gang grows, a member counts as slow, or a range is run twice, only for more than this factor.
 inline constexpr double kNoticeable = 1.15;
 

@@ -410,8 +410,19 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
     protector_ = std::jthread(&MemberSupervisor::protect, this, capture, std::move(image),
                               std::move(saving_), saved_at_, abandon);
   });
-  // The gang ends with this one. Further work would be thrown away, and its spills slow the save.
-  while (!mailbox_.leaving().empty() && mailbox_.capturing() && rest(kStepSampleInterval, stop_)) {
+  stand_still_for_last_save();
+}
+
+// The gang ends with this save. Further work would be thrown away, and its traffic and its spills
+// slow the save. A gang whose save has failed may have to go on, so it stands still only once.
+void MemberSupervisor::stand_still_for_last_save() {
+  const auto is_to_stop = [&] { return mailbox_.checkpoint_interval() == Seconds{0}; };
+  const bool is_first = !std::exchange(has_stood_still_, is_to_stop()) && has_stood_still_;
+  const auto stands = [&] {
+    return !mailbox_.leaving().empty() ||
+           (is_first && is_to_stop() && Clock::now() - saved_at_ < kLongestStandForASave);
+  };
+  while (stands() && mailbox_.capturing() && rest(kStepSampleInterval, stop_)) {
     hang_detection::beat();
   }
 }

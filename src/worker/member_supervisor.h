@@ -72,6 +72,7 @@ class MemberSupervisor : public Supervisor {
   void protect(Capture capture, std::unique_ptr<CaptureImage> image,
                std::shared_ptr<SavingTurn> saving, Clock::time_point began,
                std::stop_source abandon);
+  void stand_still_for_last_save();
   Bytes surplus_of_shards() const;
   std::vector<File> files_without_room(std::span<const Bytes> section_sizes);
   void send_sections(Capture& capture, CaptureImage& image, SavingTurn& saving,
@@ -103,6 +104,7 @@ class MemberSupervisor : public Supervisor {
   double work_at_start_ = 0;
   bool is_restoring_ = false;
   bool has_captured_ = false;         // In this assignment.
+  bool has_stood_still_ = false;      // For a save, since it was told to stop.
   std::atomic<Seconds> last_cost_{};  // Of saving this member's part, if that succeeded.
   std::atomic<Seconds> earlier_cost_{};
   // How long saves have stopped its work in all: now, at `saved_at_`, and at `began_at_`.
