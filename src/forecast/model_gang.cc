@@ -4,6 +4,7 @@
 
 #include "plan/cost/resuming.h"
 #include "plan/geometry.h"
+#include "schedule/tunables.h"
 
 namespace harrow::forecast {
 
@@ -15,6 +16,7 @@ ModelGang::ModelGang(const Plan& plan, const Timetable& times, std::vector<NodeR
       times_(times),
       members_(std::move(members)),
       account_(account),
+      work_(plan),
       starting_(times.forming()) {
   ++account_.gangs;
 }
@@ -51,6 +53,7 @@ bool ModelGang::advance(Seconds stride, double crowding) {
     const bool done = spend(operation_, worked);
     account_.working += worked;
     unsaved_ += worked;
+    worked_ += worked / members_.size();
     stepped |= !done && operation_ <= left_at_first_progress_;
     if (!done) break;
     stepped |= complete_operation();
@@ -66,7 +69,9 @@ Report ModelGang::report(const JobId& job, Epoch epoch, Rank rank) const {
                 .has_setup = true,
                 .serial = assignment_.serial,
                 .step = step(),
-                .costs = {.computing = age_}};
+                .costs = {.computing = worked_, .work = work_run_ / members_.size()}};
+  if (working_ && starting_ <= Seconds{})
+    report.headway = Headway{assignment_.task, static_cast<double>(step()), work()};
   if (capture_ && protecting_ <= Seconds{} && !halted_) {
     report.capture = capture_;
     report.capture->sections = {{1, {members_[rank].id}}};
@@ -127,6 +132,7 @@ void ModelGang::enter_operation() {
 
 bool ModelGang::complete_operation() {
   const Program& program = plan_.program;
+  work_run_ += work_.of(position_.operation, position_.operation + 1);
   const Operation& done = program.operations[position_.operation++];
   if (position_.operation == program.operations.size() && *position_.slice + 1 == slices().end) {
     working_ = false;
@@ -149,7 +155,14 @@ void ModelGang::offer_checkpoint() {
   captured_at_ = age_;
   checkpointing_ = times.capture + times.traffic;
   protecting_ = times.capture + times.protect;
+  if (hurry)
+    checkpointing_ = std::max(checkpointing_, std::min(protecting_, kLongestStandForASave));
   in_capture_ = unsaved_;
+}
+
+double ModelGang::work() const {
+  const double own = work_.of(0, position_.operation);
+  return position_.invariant() ? own : own + (*position_.slice - slices().begin) * work_.slice();
 }
 
 std::uint64_t ModelGang::step() const {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "forecast/timetable.h"
+#include "plan/work_scale.h"
 #include "schedule/messages.h"
 
 namespace harrow::forecast {
@@ -51,12 +52,14 @@ class ModelGang {
   bool complete_operation();
   void offer_checkpoint();
   std::uint64_t step() const;
+  double work() const;
   SliceRange slices() const { return plan_.range(assignment_.task % plan_.ranges()); }
 
   const Plan& plan_;
   const Timetable& times_;
   const std::vector<NodeRef> members_;
   Account& account_;
+  const WorkScale work_;
 
   schedule::Assignment assignment_;
   Seconds checkpoint_interval_{};
@@ -66,6 +69,8 @@ class ModelGang {
 
   double pace_ = 1;
   Seconds age_{};
+  Seconds worked_{};  // By each member, and what that has bought: see JobCosts.
+  double work_run_ = 0;
   Seconds credit_{};  // Of this stride, not yet used.
   // What is left of each, in the order in which they are done.
   Seconds starting_{}, checkpointing_{}, operation_{};

@@ -115,6 +115,13 @@ class Night {
     for (std::size_t i = 0; i < gangs.size(); ++i) gangs[i]->set_pace(paces[i]);
   }
 
+  Planners planners() const {
+    Planners planners;
+    for (auto job = accepted_; job < jobs_.size() && scenario_.arrivals[job].at <= now(); ++job)
+      planners.insert(site_.nodes()[job % site_.nodes().size()].id);
+    return planners;
+  }
+
   void lend_nodes() {
     const std::vector<Entry> entries = simulation::read_queue_entries(ledger_);
     std::vector<Revision> revisions;
@@ -125,7 +132,8 @@ class Night {
 
     const Queue queue = simulation::decode_queue(entries);
     const auto began = Clock::now();
-    Loans loans = allocate(queue, loans_, nodes_, {}, site_.nodes().front().id, now());
+    Loans loans = allocate(queue, loans_, nodes_, {}, site_.nodes().front().id, now(), {}, {}, {},
+                           planners());
     outcome_.longest_allocation =
         std::max<Seconds>(outcome_.longest_allocation, Clock::now() - began);
     if (loans != loans_) allocate_at_ = now();

@@ -378,6 +378,10 @@ struct Demand {
   bool restoring = false;     // A gang that replaces a broken one has yet to compute anything.
   bool awaits_plan = false;   // It rests because it has stopped for another plan.
   std::vector<Attempt> kept;  // As in Progress.
+  // Since format 10: see coordinator/growth.h. Fewer further nodes than this, beside those in use,
+  // would stand idle. It is 0 if the job has no gang, or needs nodes in the place of others.
+  Rank least_growth = 0;
+  Seconds remaining_at_its_pace{};  // Like `remaining_work`, but measured. 0 until it is.
 
   bool operator==(const Demand&) const = default;
 };

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <tuple>
 
+#include "schedule/allocator/ending_together.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
@@ -55,13 +56,6 @@ std::size_t spares_kept_idle(const std::vector<Applicant>& jobs, const Capacity&
   return std::ranges::count_if(jobs, admitted) > 1 ? capacity.spares() : 0;
 }
 
-// A job that is recovering or regrouping gets going first. A node that plans will soon be back.
-bool is_settled(const Applicant& job) {
-  const std::optional<WallTime>& spared = job.loan.spared_a_node_at;
-  return job.target > 0 && !job.recovering() && job.loan.recalled.empty() &&
-         (!spared || job.now - *spared >= kQueuePatience);
-}
-
 std::size_t size_of(const Applicant& job) {
   return job.target == 0 ? 0 : std::max(job.held(), job.need());
 }
@@ -82,7 +76,7 @@ void even_out(std::vector<Applicant>& jobs, const NodePool& pool) {
     const auto should_have_them = [&](const Applicant* taker) {
       const bool unfair = held[giver.entry->owner] > held[taker->entry->owner] + 1 ||
                           2 * size_of(*taker) < taker->target;
-      const Seconds saved = taker->time_on(size_of(*taker)) - taker->time_on(taker->target);
+      const Seconds saved = saved_by_its_share(*taker, size_of(*taker));
       return unfair && std::min(saved, giver.time_left()) > worth &&
              std::any_of(nodes.begin() + giver.target, nodes.end(),
                          [&](const Borrowed& one) { return pool.suits(*taker, one.node); });
@@ -128,9 +122,17 @@ void share_out(std::vector<Applicant>& jobs, const Capacity& capacity) {
 
 void resize(std::vector<Applicant>& jobs, const Capacity& capacity, NodePool& pool) {
   const std::size_t spares = spares_kept_idle(jobs, capacity);
-  for (Applicant& job : jobs) {
-    job.recall_down_to(job.most());
-    if (job.running()) pool.lend_idle(job, spares);
+  for (Applicant& job : jobs) job.recall_down_to(job.most());
+  // Where nodes share processors, a job gains nothing by those that another leaves idle.
+  const bool lacks_processors = capacity.busy_limit() < capacity.live();
+  const std::vector<std::size_t> sizes = sizes_to_end_together(jobs);
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    Applicant& job = jobs[i];
+    if (!job.running()) continue;
+    const std::size_t share = job.target;
+    if (!lacks_processors) job.recall_down_to(job.target = sizes[i]);
+    pool.lend_idle(job, spares);
+    job.target = share;
   }
   even_out(jobs, pool);
 }

@@ -15,8 +15,9 @@ namespace harrow::schedule {
 // is then moved there.
 void share_out(std::vector<Applicant>& jobs, const Capacity& capacity);
 
-// Lends idle nodes up to the targets. A job keeps more than its target until another job needs the
-// nodes, or would gain more by them than the regrouping costs.
+// Lends idle nodes up to the targets, or else to the jobs that end last (ending_together.h). A job
+// keeps more than its target until another job needs the nodes, or would gain more by them than the
+// regrouping costs.
 void resize(std::vector<Applicant>& jobs, const Capacity& capacity, NodePool& pool);
 
 }  // namespace harrow::schedule

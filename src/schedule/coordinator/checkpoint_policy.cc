@@ -1,21 +1,33 @@
 #include "schedule/coordinator/checkpoint_policy.h"
 
 #include <cmath>
+#include <utility>
 
 #include "ledger/nodes/losses.h"
+#include "plan/tunables.h"
 #include "schedule/tunables.h"
 
 namespace harrow::schedule {
+namespace {
+
+// Large nodes save far faster than is assumed, which shows in the plan's time to resume.
+Seconds assumed_cost_on_one_node(const JobShape& shape) {
+  const Seconds assumed{shape.checkpoint_bytes / kAssumedCheckpointRate};
+  const Seconds restoring = shape.resume_time - kFailureNoticeTime - shape.remake_time;
+  return restoring > Seconds{} ? std::min(assumed, restoring * shape.usual_nodes()) : assumed;
+}
+
+}  // namespace
 
 CheckpointPolicy::CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval)
     : fixed_interval_(fixed_interval),
       remake_time_(shape.remake_time),
-      cost_on_one_node_(shape.checkpoint_bytes / kAssumedCheckpointRate),
-      gang_size_(shape.gang_size),
-      cost_(cost_on_one_node_ / gang_size_) {}
+      savers_(shape.gang_size),
+      cost_(assumed_cost_on_one_node(shape) / savers_) {}
 
-void CheckpointPolicy::note_gang(std::size_t hosts) {
-  if (!is_measured_) cost_ = cost_on_one_node_ / std::min(gang_size_, kSaversPerHost * hosts);
+void CheckpointPolicy::note_gang(std::size_t members, std::size_t hosts) {
+  const std::size_t savers = std::min(members, kSaversPerHost * hosts);
+  cost_ *= static_cast<double>(std::exchange(savers_, savers)) / savers;
 }
 
 Seconds CheckpointPolicy::best_interval(Seconds between_failures) const {
@@ -38,6 +50,10 @@ Seconds CheckpointPolicy::interval(Seconds gang_time, std::uint64_t failures,
 
 Seconds CheckpointPolicy::regroup_time() const {
   return kRegroupTime + 2 * cost_ + remake_time_;
+}
+
+Seconds CheckpointPolicy::time_to_grow(double growth) const {
+  return kRegroupTime + cost_ + (cost_ + remake_time_) / growth;
 }
 
 }  // namespace harrow::schedule

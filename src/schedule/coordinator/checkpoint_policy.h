@@ -11,16 +11,17 @@ class CheckpointPolicy {
  public:
   CheckpointPolicy(const JobShape& shape, std::optional<Seconds> fixed_interval);
 
-  // Until one is measured, the cost is assumed from the hosts of the newest gang, whose members
-  // share their disks.
-  void note_gang(std::size_t hosts);
+  // The cost is for the newest gang. Its members save side by side, but those of one host share its
+  // disks.
+  void note_gang(std::size_t members, std::size_t hosts);
 
   // From the start of a capture until it was protected, on the slowest member.
   void measured(Seconds cost) {
     cost_ = cost;
-    is_measured_ = true;
     lost_ = {};
   }
+
+  Seconds cost() const { return cost_; }
 
   // Of one node in a second, as the cluster has seen it: see ledger/nodes/losses.h.
   void note_failure_rate(double rate) { node_failure_rate_ = rate; }
@@ -38,16 +39,16 @@ class CheckpointPolicy {
 
   // Taking a checkpoint, forming a new gang, restoring, and computing snapshots again.
   Seconds regroup_time() const;
+  // The same if the new gang is `growth` times as large, and so restores that much faster.
+  Seconds time_to_grow(double growth) const;
 
  private:
   Seconds best_interval(Seconds between_failures) const;
 
   std::optional<Seconds> fixed_interval_;
   Seconds remake_time_;
-  Seconds cost_on_one_node_;
-  std::size_t gang_size_;
+  std::size_t savers_;
   Seconds cost_;
-  bool is_measured_ = false;
   double node_failure_rate_ = 0;
   Seconds lost_{};
 };

@@ -30,6 +30,23 @@ TEST(Saving, AJobThatHasNeverFailedSavesByTheClustersRate) {
   EXPECT_GT(policy.interval({}, 0, 1), Seconds{30});
 }
 
+TEST(Saving, TheCostOfASaveFollowsTheMembersThatShareIt) {
+  JobShape shape{.min_nodes = 5, .gang_size = 96, .checkpoint_bytes = 10'000'000'000};
+  CheckpointPolicy policy(shape, std::nullopt);
+  policy.note_gang(5, 5);
+  EXPECT_NEAR(policy.cost().count(), 10, 1e-9);
+  policy.measured(Seconds{20});
+  policy.note_gang(10, 10);
+  EXPECT_NEAR(policy.cost().count(), 10, 1e-9);
+  policy.note_gang(20, 1);
+  EXPECT_NEAR(policy.cost().count(), 25, 1e-9);
+
+  shape.resume_time = Seconds{16};
+  CheckpointPolicy on_fast_nodes(shape, std::nullopt);
+  on_fast_nodes.note_gang(5, 5);
+  EXPECT_NEAR(on_fast_nodes.cost().count(), 1, 1e-9);
+}
+
 TEST(Saving, TimeThatBrokenGangsHaveLostCountsTowardsTheNextCheckpoint) {
   CheckpointPolicy policy({}, Seconds{30});
   policy.note_lost(Seconds{20});
