@@ -1,5 +1,7 @@
 # Fewer bits between hosts
 
+*Sectors and the mirror have [since been narrowed too](checks-on-slow-links.md), and fewer bits were tried.*
+
 **Problem.** On 16 production nodes a D=2 lattice spends 150 s on its links for 116 s of computing, by the planner's counts. Only fewer bytes can help there.
 
 **Decision.** A job that is checked in doubles sends 48 bits a number, if its cluster has several hosts and the cost model expects a gain of 1.1. A group of 32 doubles shares one exponent, and takes 194 bytes and not 256.
