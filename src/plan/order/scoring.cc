@@ -10,8 +10,10 @@
 namespace harrow::order {
 namespace {
 
+// The search's count of bytes is rough. Weighed by a slower link than this, it chose orders that
+// were slower on that very link: see journal/decisions/rates.md.
 double weighed_network_rate(const ClusterProfile& profile) {
-  return profile.rates.network_bytes_per_node;
+  return std::max(profile.rates.network_bytes_per_node, kNominalRates.network_bytes_per_node);
 }
 
 }  // namespace
