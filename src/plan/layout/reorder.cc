@@ -1,8 +1,6 @@
 #include "plan/layout/reorder.h"
 
 #include <algorithm>
-#include <bitset>
-#include <cmath>
 #include <optional>
 #include <random>
 #include <ranges>
@@ -27,7 +25,6 @@ struct Bundle {
   Modes kept;       // Older modes that it only reads. They must be in a tile, but not in a block.
   std::vector<std::uint32_t> followers;  // Bundles that must come after it.
   std::uint32_t waiting_for = 0;
-  bool is_done = false;  // It is in an earlier stretch.
 };
 
 // A step that widens the tensor would make the steps that it overtakes dearer. With the next few it
@@ -99,7 +96,6 @@ struct Stretch {
   Modes local;                       // The live modes that it has added.
   double local_elements = 1;
   double widest = 1;  // Of its tensors, without their spectators.
-  Modes spared;       // It must not touch these.
 
   // By what factor the bundle enlarges the part of the tensor that the stretch touches.
   double price(const Bundle& bundle) const {
@@ -115,70 +111,9 @@ struct Stretch {
   bool may_take(std::uint32_t id, const Bundle& bundle) const {
     const bool may_overtake =
         bundle.growth <= kNearlyOne && size <= bundle.size_before * kNearlyOne;
-    const auto is_spared = [&](Mode mode) { return contains(spared, mode); };
-    return (may_overtake || id == ready.front()) && std::ranges::none_of(bundle.touched, is_spared);
+    return may_overtake || id == ready.front();
   }
 };
-
-// A mode of the running tensor.
-struct Wire {
-  Mode mode;
-  std::bitset<kBundlesInCone> cone;  // Of the next bundles, those that wait while it is spared.
-};
-
-// Those that the next bundles touch. `first` is the earliest that is not done.
-std::vector<Wire> find_wires(const std::vector<Bundle>& bundles, std::span<const StemStep> steps,
-                             std::uint32_t first) {
-  std::vector<std::uint32_t> next;
-  for (std::uint32_t id = first; id < bundles.size() && next.size() < kBundlesInCone; ++id) {
-    if (!bundles[id].is_done) next.push_back(id);
-  }
-  std::vector<std::bitset<kBundlesInCone>> cones(next.size());
-  std::vector<Wire> wires;
-  for (std::size_t place = next.size(); place-- > 0;) {
-    const Bundle& bundle = bundles[next[place]];
-    cones[place].set(place);
-    for (const std::uint32_t follower : bundle.followers) {
-      const auto later = std::ranges::lower_bound(next, follower);
-      if (later != next.end()) cones[place] |= cones[later - next.begin()];
-    }
-    for (const StemStep& step : steps.subspan(bundle.begin, bundle.end - bundle.begin))
-      std::erase_if(wires, [&](const Wire& wire) { return contains(step.added, wire.mode); });
-    for (const Mode mode : bundle.touched) wires.push_back({mode, cones[place]});
-  }
-  return wires;
-}
-
-// Leaves wires of at most `capacity` elements, and keeps few bundles waiting. It adds the wires
-// greedily, and tries each as the first.
-Modes choose_spared(const std::vector<Wire>& wires, double capacity,
-                    std::vector<Modes>* every = nullptr) {
-  double all = 1;
-  for (const Wire& wire : wires) all *= wire.mode.size;
-  Modes best;
-  std::size_t fewest = SIZE_MAX;
-  for (std::size_t first = 0; first < wires.size() && all > capacity; ++first) {
-    std::vector<Wire> left = wires;
-    Modes spared;
-    std::bitset<kBundlesInCone> waiting;
-    for (auto next = left.begin() + first; all > capacity * elements_of(spared);) {
-      spared.push_back(next->mode);
-      waiting |= next->cone;
-      left.erase(next);
-      next = std::ranges::min_element(
-          left, {}, [&](const Wire& wire) { return (waiting | wire.cone).count(); });
-    }
-    if (every) {
-      Modes m = spared;
-      std::ranges::sort(m);
-      if (!std::ranges::count(*every, m)) every->push_back(m);
-    }
-    if (waiting.count() >= fewest) continue;
-    fewest = waiting.count();
-    best = std::move(spared);
-  }
-  return best;
-}
 
 // Grows each stretch several times over, breaking ties at random, and keeps the longest.
 class Scheduler {
@@ -193,19 +128,16 @@ class Scheduler {
   }
 
   // The steps of each stretch, by their old numbers.
-  std::vector<std::vector<std::size_t>> stretches(bool top) {
+  std::vector<std::vector<std::size_t>> stretches() {
     Stretch start;
     for (std::uint32_t id = 0; id < bundles_.size(); ++id) {
       if (bundles_[id].waiting_for == 0) start.ready.push_back(id);
     }
-    std::vector<Stretch> planned;
-    if (top && capacity_ > kTileElements) planned = beam(start, 32);
     std::vector<std::vector<std::size_t>> stretches;
     while (!start.ready.empty()) {
-      Stretch longest = planned.empty() ? longest_from(start) : planned[stretches.size()];
+      Stretch longest = longest_from(start);
       std::vector<std::size_t>& order = stretches.emplace_back();
       for (std::uint32_t id : longest.taken) {
-        bundles_[id].is_done = true;
         for (std::uint32_t follower : bundles_[id].followers) --bundles_[follower].waiting_for;
         for (std::size_t i = bundles_[id].begin; i < bundles_[id].end; ++i) order.push_back(i);
       }
@@ -215,65 +147,12 @@ class Scheduler {
   }
 
  private:
-  void mark(const std::vector<Stretch>& way, bool done) {
-    for (auto& st : way)
-      for (auto id : st.taken) {
-        bundles_[id].is_done = done;
-        for (auto f : bundles_[id].followers) bundles_[f].waiting_for += done ? -1 : 1;
-      }
-  }
-  std::vector<Stretch> beam(const Stretch& first, std::size_t width) {
-    struct Way {
-      std::vector<Stretch> st;
-      std::size_t done = 0;
-    };
-    std::vector<Way> ways(1);
-    while (true) {
-      std::vector<Way> next;
-      for (auto& way : ways) {
-        Stretch start = way.st.empty()
-                            ? first
-                            : Stretch{.ready = way.st.back().ready, .size = way.st.back().size};
-        mark(way.st, true);
-        auto add = [&](Stretch s) {
-          std::size_t done = way.done + s.taken.size();
-          for (auto& o : next)
-            if (o.done == done && o.st.back().ready == s.ready) return;
-          next.push_back(way);
-          next.back().done = done;
-          next.back().st.push_back(std::move(s));
-        };
-        add(longest_from(start));
-        std::vector<Modes> every;
-        if (had_choice_)
-          choose_spared(find_wires(bundles_, steps_, start.ready.front()), capacity_, &every);
-        for (auto& m : every) {
-          Stretch sp = start;
-          sp.spared = m;
-          add(grow(sp, 0));
-        }
-        mark(way.st, false);
-      }
-      std::ranges::stable_sort(next, std::greater(), &Way::done);
-      if (next.size() > width) next.resize(width);
-      ways = std::move(next);
-      if (ways[0].done == bundles_.size()) {
-        return ways[0].st;
-      }
-    }
-  }
   Stretch longest_from(const Stretch& start) {
     had_choice_ = false;
     Stretch longest = grow(start, 0);
     for (int attempt = 1; attempt < kStretchAttempts && had_choice_; ++attempt) {
       Stretch stretch = grow(start, kStretchNoise);
       if (stretch.taken.size() > longest.taken.size()) longest = std::move(stretch);
-    }
-    if (had_choice_ && capacity_ > kTileElements) {
-      Stretch sparing = start;
-      sparing.spared = choose_spared(find_wires(bundles_, steps_, start.ready.front()), capacity_);
-      sparing = grow(std::move(sparing), 0);
-      if (sparing.taken.size() > longest.taken.size()) return sparing;
     }
     return longest;
   }
@@ -337,7 +216,7 @@ class Scheduler {
 
 void gather_local_steps(std::span<StemStep> steps, std::span<const double> capacities) {
   if (steps.size() < 3 || capacities.empty()) return;
-  const auto stretches = Scheduler(steps, capacities.front()).stretches(capacities.size() == 3);
+  const auto stretches = Scheduler(steps, capacities.front()).stretches();
   std::vector<StemStep> ordered;
   ordered.reserve(steps.size());
   for (const std::vector<std::size_t>& stretch : stretches) {

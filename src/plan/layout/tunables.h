@@ -88,8 +88,6 @@ inline constexpr std::size_t kMostBundledSteps = 6;
 inline constexpr int kStretchAttempts = 12;
 inline constexpr double kStretchNoise = 4;
 inline constexpr std::size_t kMostReadySteps = 32;
-// It is grown once more around the modes for which the fewest of so many next steps would wait.
-inline constexpr std::size_t kBundlesInCone = 512;
 
 // Up to this size, which of two tensors absorbs the other matters less than a long stem.
 inline constexpr double kTinyElements = 256;
