@@ -19,6 +19,7 @@ Planned for 96 nodes of two threads, with a sixteenth of the cluster. The last t
 | the other physical states, the Ising model, and the circuit with a charge | a second run, with the mirror or in sectors | 2 | **1.52** |
 
 No random state can be proved: [its bound misses by 100 times or more](proof-for-norms.md#which-jobs-are-proved). On the 96 machines no job needed a further run, and a check computed for 0.76 to 1.17 times as long as its answer.
+Of 24 further plans of the three deep circuits, six had no certificate. Two kept two halves, or had no head that fitted. In four, all of the dense circuit, 20% or more of the amplitudes were predicted to miss, so a certificate would have gained little on 1.52.
 Narrowing and widening took about 7% of the computing threads' time. The kernels take 12 and 9 ns for a group in the cache, and 20 and 15 from memory. Prefetching changed nothing.
 
 ## What changed
@@ -34,6 +35,9 @@ None of these has been timed on separate machines by itself.
 The argument for sectors is that for dense jobs: the noise is drawn afresh in each run, and the check measures it. A piece in sectors is a list of numbers like any other. The mirror stores one of two conjugate entries, so both get that one's noise.
 Fifteen jobs of the physical and the symmetric night were run with 48 bits. All passed after two runs, with distances of 2e-16 to 6e-14 against a limit of 1e-13. The table of hard inputs has a row for them.
 **Real states have little room:** a few percent of them should need a third run, which costs half as much again as narrowing has saved.
+
+In 286 of the accuracy trials, of norms, sectors and splits, none of 48 errors above the tolerance was missed, and in 92 with `--narrow` none of 18. The false alarms, 2 and 0, are those from before the change.
+That option counts few trials as narrowed when several run at once, since their gangs then have one member and send nothing. Their bits are the same on any gang.
 
 Nodes of format 9 would send the padding, so these plans are made only in format 10.
 
