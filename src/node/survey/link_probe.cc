@@ -45,6 +45,8 @@ Seconds LinkProbe::time_meetings(Seconds duration) {
 }
 
 Seconds LinkProbe::time_turns(Seconds duration, const std::function<void()>& work) {
+  busy_bytes_ = 0;
+  busy_time_ = {};
   const auto start = Clock::now();
   for (std::uint64_t done = 0;;) {
     const Seconds spent = Clock::now() - start;
@@ -107,8 +109,16 @@ void LinkProbe::round(std::uint64_t turns, const std::function<void()>& work) {
     if (peer != self && posted[peer]++ < turns) transport_.receive(peer, buffer(number), number);
   };
   std::uint64_t open = 2 * turns * (size - 1);
+  const std::uint64_t all = open;
+  const auto start = Clock::now();
+  bool is_busy = true;
   const auto take = [&](const std::vector<Transport::Ticket>& completed) {
     open -= completed.size();
+    if (is_busy && all - open >= kBusyShareOfRound * all) {
+      is_busy = false;
+      busy_bytes_ += (all - open) * message_bytes_ / 2;
+      busy_time_ += Clock::now() - start;
+    }
     std::ranges::for_each(completed, receive_into);
   };
 

@@ -1,6 +1,6 @@
 // Times a gang's links in rounds, each like an exchange: every member sends to every other, and
-// goes on when it has heard from all. So the pace is that of the slowest member or link, as a
-// job's is. Streams that ran freely read up to twice too high: see journal/decisions/rates.md.
+// goes on when it has heard from all. So a round has the pace of the slowest member or link. Each
+// member also notes its own pace, since most gangs are smaller: see journal/decisions/rates.md.
 //
 // Links idle at both ends of an exchange, so long ones go faster. A round is therefore as long as
 // the node's own exchanges will be, or as the time allows. It goes through its buffers in *turns*.
@@ -34,6 +34,10 @@ class LinkProbe {
   // What each member sends, and receives.
   Bytes bytes_per_turn() const;
 
+  // Bytes a second each way, in the latest time_turns(), until most of each round's messages had
+  // come and gone. Unlike a round's whole time, that tells of this member and not of the slowest.
+  double own_rate() const { return busy_bytes_ / busy_time_.count(); }
+
   // As in a multiply: bytes a second that this member gets from several peers, one after another.
   double time_single_links();
 
@@ -45,6 +49,8 @@ class LinkProbe {
   const Bytes round_bytes_;
   std::vector<std::byte> messages_;     // By turn and sender.
   Seconds turn_time_ = Seconds::max();  // As last seen.
+  Bytes busy_bytes_ = 0;
+  Seconds busy_time_{};
 };
 
 }  // namespace harrow::survey

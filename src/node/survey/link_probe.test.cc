@@ -28,6 +28,25 @@ TEST(LinkProbe, RoundsKeepThePaceOfTheSlowestMember) {
   }
 }
 
+TEST(LinkProbe, AMembersOwnRateDoesNotWaitForOneLatePeer) {
+  constexpr Rank kSize = 6;
+  LocalGang nodes(kSize);
+  const auto transports = nodes.form();
+  std::vector<std::jthread> members;
+  for (const auto& transport : transports) {
+    members.emplace_back([&] {
+      LinkProbe links(*transport, 96 * KiB, 0);
+      const bool is_late = transport->rank() == 0;
+      const Seconds turn = links.time_turns(Seconds(0), [&] {
+        if (is_late) std::this_thread::sleep_for(Seconds{0.5});
+      });
+      if (!is_late) {
+        EXPECT_GT(links.own_rate(), links.bytes_per_turn() / turn.count());
+      }
+    });
+  }
+}
+
 TEST(LinkProbe, AllEndARoundAtTheSameTurnWhateverSizesTheyWanted) {
   for (const Bytes round_bytes : {Bytes{0}, 1 * MiB, 1024 * GiB}) {
     LocalGang nodes(3);

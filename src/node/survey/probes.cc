@@ -79,12 +79,14 @@ Rates time_kernels_and_links(const Survey& survey, const NodeConfig& config, Tra
   Rates rates = kernels.measure();
   links.time_turns(survey.link_time / 2);  // Opens TCP's windows.
   const Seconds turn = links.time_turns(survey.link_time);
-  rates.network_bytes_per_node = links.bytes_per_turn() / turn.count();
+  const bool is_between_hosts = survey.meeting_time > Seconds{};
+  rates.network_bytes_per_node =
+      is_between_hosts ? links.own_rate() : links.bytes_per_turn() / turn.count();
   rates.network_bytes_per_link = links.time_single_links();
   links.meet();
   rates.network_load =
       std::min(measure_load(links, kernels, turn, survey.link_time), survey.most_load);
-  if (survey.meeting_time > Seconds{}) {
+  if (is_between_hosts) {
     const Seconds meeting = links.time_meetings(survey.meeting_time);
     rates.network_messages_per_node = (transport.size() - 1) / meeting.count();
   }

@@ -33,6 +33,8 @@ inline constexpr Seconds kNetworkTime{1};
 inline constexpr Seconds kMeetingTime{0.5};
 // As a member has several blocks in a phase.
 inline constexpr unsigned kTurnsAtOnce = 4;
+// A member's own pace is that of this share of a round's messages. The rest wait for late peers.
+inline constexpr double kBusyShareOfRound = 0.75;
 // A typical exchange moves this share of a node's cap.
 inline constexpr Bytes kCapPerRound = 16;
 // Of its links, a member times this many singly.
