@@ -52,6 +52,12 @@ std::byte* map_huge_pages(Bytes bytes) {
   return start;
 }
 
+void use_only(std::span<std::byte> pages, Bytes first) {
+  const Bytes end = round_up(first, ::sysconf(_SC_PAGESIZE));
+  ::madvise(pages.data(), end, MADV_HUGEPAGE);
+  if (end < pages.size()) ::madvise(&pages[end], pages.size() - end, MADV_NOHUGEPAGE);
+}
+
 void supply_pages(std::span<std::byte> pages, std::stop_token stop) {
   for (Bytes offset = 0; offset < pages.size() && !stop.stop_requested();
        offset += kHugePageBytes) {

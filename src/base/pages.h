@@ -15,6 +15,9 @@ inline constexpr Bytes kHugePageBytes = 2 * MiB;
 // back with munmap. Throws Unavailable.
 std::byte* map_huge_pages(Bytes bytes);
 
+// Of such a mapping only the `first` bytes will be touched, so no huge page may reach beyond them.
+void use_only(std::span<std::byte> pages, Bytes first);
+
 // Has the system supply these pages now, instead of at their first use. Their content stays, and
 // other threads may be using them. This only tunes, so it may fail.
 void supply_pages(std::span<std::byte> pages, std::stop_token stop);

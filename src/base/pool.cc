@@ -50,15 +50,17 @@ void Allocation::copy_from(const std::byte* source) {
   }
 }
 
-Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes)
+Pool::Pool(Bytes planned_bytes, Bytes allocated_bytes, Bytes most_allocated)
     : planned_bytes_(round_up(planned_bytes, kGrain)),
       free_bytes_(round_up(allocated_bytes, kGrain)) {
   // Another member reads a piece page by page, and the processor fetches ahead only within a page.
   constexpr Bytes kPage = 4 * KiB;
-  const Bytes start = round_up(planned_bytes_, free_bytes_ > 0 ? kPage : kGrain);
-  mapped_bytes_ = std::max(start + free_bytes_, kGrain);
-  mapping_ = map_huge_pages(mapped_bytes_);
-  if (free_bytes_ > 0) free_.insert({mapping_ + start, free_bytes_});
+  allocated_start_ = round_up(planned_bytes_, free_bytes_ > 0 ? kPage : kGrain);
+  mapped_bytes_ = std::max(allocated_start_ + free_bytes_, kGrain);
+  reserved_bytes_ = std::max(mapped_bytes_, allocated_start_ + round_up(most_allocated, kGrain));
+  mapping_ = map_huge_pages(reserved_bytes_);
+  if (reserved_bytes_ > mapped_bytes_) use_only({mapping_, reserved_bytes_}, mapped_bytes_);
+  if (free_bytes_ > 0) free_.insert({mapping_ + allocated_start_, free_bytes_});
   // To the address sanitizer the mapping would be one object. Other builds compile these away.
   ASAN_POISON_MEMORY_REGION(mapping_ + planned_bytes_, mapped_bytes_ - planned_bytes_);
 }
@@ -67,7 +69,16 @@ Pool::~Pool() {
   pins_->raise_urge(Pins::Urge::kGiveUp);
   await_all_pins();
   ASAN_UNPOISON_MEMORY_REGION(mapping_, mapped_bytes_);
-  ::munmap(mapping_, mapped_bytes_);
+  ::munmap(mapping_, reserved_bytes_);
+}
+
+void Pool::grow_to(Bytes allocated_bytes) {
+  const Bytes end = allocated_start_ + round_up(allocated_bytes, kGrain);
+  if (end <= mapped_bytes_) return;
+  HARROW_CHECK(end <= reserved_bytes_);
+  use_only({mapping_, reserved_bytes_}, end);
+  give_back({mapping_ + mapped_bytes_, end - mapped_bytes_});
+  mapped_bytes_ = end;
 }
 
 Allocation Pool::allocate(Bytes bytes) {

@@ -65,16 +65,21 @@ class Pool {
   // Every allocation is rounded up to one cache line.
   static constexpr Bytes kGrain = 64;
 
-  Pool(Bytes planned_bytes, Bytes allocated_bytes);
+  // The allocated part can grow to `most_allocated`. Until then that takes only addresses.
+  Pool(Bytes planned_bytes, Bytes allocated_bytes, Bytes most_allocated = 0);
   Pool(const Pool&) = delete;
   Pool& operator=(const Pool&) = delete;
   ~Pool();
 
   std::span<std::byte> planned() const { return {mapping_, planned_bytes_}; }
   std::span<std::byte> whole() const { return {mapping_, mapped_bytes_}; }
+  std::span<std::byte> reserved() const { return {mapping_, reserved_bytes_}; }
   Bytes size() const { return mapped_bytes_; }
   // Counts those that are only pinned, since allocate() waits for them.
   Bytes free_bytes() const { return free_bytes_ + parked_bytes_; }
+
+  // Of the allocated part. It never shrinks.
+  void grow_to(Bytes allocated_bytes);
 
   // Throws Bug if less is free: the plan's bound was wrong.
   Allocation allocate(Bytes bytes);
@@ -128,7 +133,9 @@ class Pool {
 
   std::byte* mapping_ = nullptr;
   Bytes mapped_bytes_ = 0;
+  Bytes reserved_bytes_ = 0;  // The mapping, with what it can grow by.
   Bytes planned_bytes_ = 0;
+  Bytes allocated_start_ = 0;
   Bytes free_bytes_ = 0;
   FreeList free_;  // By address; neighbours are merged.
 

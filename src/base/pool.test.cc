@@ -28,6 +28,16 @@ TEST(Pool, ScattersAnAllocationThatNoHoleCanHold) {
   EXPECT_EQ(read, written);
 }
 
+TEST(Pool, GrowsAsFarAsItHasReserved) {
+  Pool pool(64, 1024, 4096);
+  const Allocation first = pool.allocate(512);
+  pool.grow_to(2048);
+  pool.grow_to(1024);
+  EXPECT_EQ(pool.free_bytes(), 1536);
+  EXPECT_TRUE(pool.allocate(1536).contiguous());
+  EXPECT_THROW(pool.grow_to(8192), Bug);
+}
+
 TEST(Pool, AlwaysTakesTheFirstHoleThatFits) {
   constexpr std::size_t kGrains = 12'000;
   Pool pool(0, kGrains * Pool::kGrain);

@@ -21,13 +21,15 @@ struct Context {
         gang_size(transport ? transport->size() : 1),
         block_map(setup.weights.empty() ? BlockMap(gang_size) : BlockMap(setup.weights)),
         supervisor(setup.supervisor),
+        dealer(setup.dealer),
         workers(std::min(setup.threads, program.threads)),
-        values(program, rank, block_map),
+        values(program, rank, block_map,
+               setup.dealer ? std::optional(setup.dealer->room()) : std::nullopt),
         modes_by_index(program) {
     HARROW_CHECK(block_map.size() == gang_size);
     if (plan.certificate) exact_values.emplace(plan, setup.leaf_file);
     // Any thread may take any block or slice, so no page has a core that it should be near.
-    if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().whole());
+    if (setup.threads > 1) interleave_among_own_numa_nodes(values.pool().reserved());
   }
 
   const Plan& plan;
@@ -35,14 +37,20 @@ struct Context {
   Transport* const transport;
   const Rank rank;
   const Rank gang_size;
-  const BlockMap block_map;
+  BlockMap block_map;  // Only move_blocks() changes it.
   Supervisor& supervisor;
+  Dealer* const dealer;
   Workers workers;
+  // Of its first share.
   const MemoryBound bound{bound_memory(program, block_map.block_share(rank))};
   Values values;
   const ModesByIndex modes_by_index;
   std::optional<ExactValues> exact_values;
   ExecutionStats stats;
+  // Both are for the dealer: all that its blocks have taken, and the part of it that
+  // dealing/link_ends.h lays to others.
+  Seconds time_on_blocks{};
+  Seconds waited_for_late_peers{};
   Auditing auditing = Auditing::kNone;  // Of the run in hand.
   std::optional<bool> on_one_host;      // See is_on_one_host().
   std::uint32_t run = 0;

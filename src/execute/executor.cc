@@ -1,5 +1,6 @@
 #include "execute/executor.h"
 
+#include <array>
 #include <unordered_map>
 
 #include "base/hang_detection/watched_thread.h"
@@ -7,6 +8,7 @@
 #include "execute/allowance.h"
 #include "execute/batch.h"
 #include "execute/capture.h"
+#include "execute/dealing/review.h"
 #include "execute/krylov/steps.h"
 #include "execute/lookout.h"
 #include "execute/operations/collect.h"
@@ -270,6 +272,7 @@ class Executor::Member {
       if ((marked || looks) && !range_done) {
         offer_checkpoint(task, position, marked ? Place::kMarked : Place::kOther);
       }
+      if (std::exchange(review_is_due_, false) && review_shares(context_)) forget_phases();
     }
   }
 
@@ -427,9 +430,15 @@ class Executor::Member {
     std::uint8_t flags =
         (wish == Supervisor::Wish::kDue ? kDue : 0) | (wish == Supervisor::Wish::kBusy ? kBusy : 0);
     if (context_.rank == 0) flags |= lookout_.propose(supervisor.patience_for_a_place() / 2, busy_);
-    flags = or_across_gang(context_, flags);
-    lookout_.agree_on(flags & kStride);
-    return (flags & ~kStride) == kDue;
+    // A gang with a dealer votes on a second byte.
+    std::array<std::uint8_t, 2> votes{flags,
+                                      context_.dealer && context_.rank == 0 &&
+                                          context_.dealer->wants_review(effort_of(context_))};
+    or_across_gang(context_, std::span(votes).first(context_.dealer ? 2 : 1));
+    lookout_.agree_on(votes[0] & kStride);
+    const bool is_wanted = (votes[0] & ~kStride) == kDue;
+    review_is_due_ = votes[1] != 0 && !is_wanted;
+    return is_wanted;
   }
 
   void offer_checkpoint(const RangeTask& task, const Position& position, Place place) {
@@ -498,6 +507,7 @@ class Executor::Member {
     ExecutionStats& stats = context_.stats;
     stats.block_work.flops += stats.flops - before.flops;
     stats.block_work.time += stats.computing - before.computing;
+    context_.time_on_blocks += stats.computing - before.computing + stats.waiting - before.waiting;
   }
 
   Context context_;
@@ -505,6 +515,7 @@ class Executor::Member {
   LeafFile leaf_file_;  // The loader's.
   const SumLayout sum_layout_;
   const Bytes room_for_all_phases_;
+  bool review_is_due_ = false;  // As the gang has agreed.
   std::optional<RangeSum> sum_;
   std::optional<SnapshotFile> snapshots_;
   std::optional<std::uint32_t> invariants_;  // The run whose invariant values we hold.

@@ -12,6 +12,7 @@
 #include "base/file.h"
 #include "execute/capture_image.h"
 #include "execute/checkpoint.h"
+#include "execute/dealing/dealer.h"
 #include "plan/plan.h"
 #include "wire/transport.h"
 
@@ -87,6 +88,7 @@ struct ExecutorSetup {
   unsigned threads = 1;
   Weights weights;                // The same on every member. None: equal weights.
   Bytes room_for_all_phases = 0;  // Beyond the plan's bound, for one that will serve further jobs.
+  Dealer* dealer = nullptr;       // For all members or none. Without one, the weights stay.
 };
 
 struct RangeTask {

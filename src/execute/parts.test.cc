@@ -83,6 +83,21 @@ TEST_F(Parts, GiveTheSumOverAllIndicesFromAnyCheckpointOnAnyGang) {
   EXPECT_GT(std::min({blocked, replicated, resumed}), 50);
 }
 
+TEST_F(Parts, ChangeHandsAtAnyPlace) {
+  is_restless_ = true;
+  for (std::uint64_t seed = 300; seed < 360 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Problem problem(seed);
+    std::optional<Plan> plan = plan_in_parts(problem, 2 + seed % 4);
+    if (!plan) continue;
+    for (Operation& operation : plan->program.operations) operation.checkpoint_after = true;
+    const std::vector<RangeTask> tasks = all_ranges(problem, *plan);
+    run_gang(problem, *plan, draw_block_map(problem), tasks);
+    expect_right(problem, *plan, tasks);
+  }
+  EXPECT_GT(deals_, 100);
+}
+
 TEST_F(Parts, PassTheirAuditsAndTheirCheck) {
   int audited = 0;
   for (std::uint64_t seed = 1000; seed < 1200 && !HasFailure(); ++seed) {

@@ -71,6 +71,17 @@ TEST_F(SectorsTest, EveryCheckpointResumesOnAGangOfAnotherSize) {
   }
 }
 
+TEST_F(SectorsTest, BlocksChangeHandsAtAnyPlace) {
+  is_restless_ = true;
+  Problem problem = six_vertex_model();
+  Plan plan = plan_in_sectors(problem, 1, {.min_slices = 4});
+  for (Operation& operation : plan.program.operations) operation.checkpoint_after = true;
+  const std::vector<RangeTask> tasks = all_ranges(problem, plan);
+  run_gang(problem, plan, 3, tasks);
+  expect_right(problem, plan, tasks);
+  EXPECT_GT(deals_, 3);
+}
+
 TEST_F(SectorsTest, AMirroredPlanTakesNoCheckpointOfTheOlderFormat) {
   Problem problem = six_vertex_model();
   Plan plan = plan_in_sectors(problem);

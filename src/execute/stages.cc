@@ -62,11 +62,7 @@ void drop_remade_blocks(Context& context, const Position& position) {
 }
 
 StageProgress no_progress(std::uint64_t units, const BlockMap& block_map) {
-  StageProgress progress{.total = units};
-  for (Rank rank = 0; rank < block_map.size(); ++rank) {
-    progress.begun_by.push_back(block_map.block_share(rank).weight);
-  }
-  return progress;
+  return {.total = units, .begun_by = block_map.weights()};
 }
 
 std::uint64_t DoneBlocks::count_in(BlockRange range) const {

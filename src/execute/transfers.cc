@@ -1,5 +1,6 @@
 #include "execute/transfers.h"
 
+#include <algorithm>
 #include <bit>
 
 #include "base/hang_detection/tick.h"
@@ -78,16 +79,33 @@ void broadcast(Context& context, const Transport::Buffers& buffers) {
 }
 
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags) {
+  or_across_gang(context, std::span(&flags, 1));
+  return flags;
+}
+
+void or_across_gang(Context& context, std::span<std::uint8_t> flags) {
   const Rank size = context.gang_size;
   for (Rank distance = 1; distance < size; distance *= 2) {
-    std::uint8_t heard = 0;
+    std::vector<std::uint8_t> heard(flags.size());
     Transfers transfers(context);
-    transfers.receive((context.rank + size - distance) % size, {bytes_at(heard)});
-    transfers.send((context.rank + distance) % size, {bytes_at(flags)});
+    transfers.receive((context.rank + size - distance) % size,
+                      {std::as_writable_bytes(std::span(heard))});
+    transfers.send((context.rank + distance) % size, {std::as_writable_bytes(flags)});
     transfers.finish();
-    flags |= heard;
+    std::ranges::transform(flags, heard, flags.begin(), std::bit_or());
   }
-  return flags;
+}
+
+void gather_across_gang(Context& context, std::span<std::byte> records) {
+  const Rank size = context.gang_size;
+  const Bytes each = records.size() / size;
+  for (Rank distance = 1; distance < size; distance *= 2) {
+    const Bytes bytes = std::min(distance, size - distance) * each;
+    Transfers transfers(context);
+    transfers.receive((context.rank + distance) % size, {records.subspan(distance * each, bytes)});
+    transfers.send((context.rank + size - distance) % size, {records.first(bytes)});
+    transfers.finish();
+  }
 }
 
 bool is_on_one_host(Context& context) {

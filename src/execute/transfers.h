@@ -52,6 +52,11 @@ void broadcast(Context& context, const Transport::Buffers& buffers);
 
 // The bitwise or of every member's flags. Each member sends about log2(gang size) messages.
 std::uint8_t or_across_gang(Context& context, std::uint8_t flags);
+void or_across_gang(Context& context, std::span<std::uint8_t> flags);
+
+// `records` has one of equal size for each member, and this member's comes first. Fills the others,
+// in the order of the ranks that follow, with as many messages as a vote.
+void gather_across_gang(Context& context, std::span<std::byte> records);
 
 // Whether the members copy from each other's memory. All give the same answer, and all must ask
 // for the first time at the same place.

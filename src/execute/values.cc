@@ -47,12 +47,14 @@ Share share_shape(const Value& value, ElementType element, Rank rank, const Bloc
           .piece_bytes = piece_elements * size_of(element)};
 }
 
-Values::Values(const Program& program, Rank rank, const BlockMap& block_map)
+Values::Values(const Program& program, Rank rank, const BlockMap& block_map,
+               std::optional<BlockShare> room)
     : program_(program),
       rank_(rank),
       block_map_(block_map),
       pool_(replicated_bytes(program) + bytes(program.workspace_elements),
-            bound_memory(program, block_map.block_share(rank)).blocked.total()),
+            bound_memory(program, block_map.block_share(rank)).blocked.total(),
+            room ? bound_memory(program, *room).blocked.total() : 0),
       replicated_(program.values.size()),
       lifetimes_(program) {
   for (ValueId value = 0; value < program.values.size(); ++value) {
@@ -60,6 +62,17 @@ Values::Values(const Program& program, Rank rank, const BlockMap& block_map)
     replicated_[value].data =
         pool_.planned().data() + (planned.blocked() ? 0 : bytes(planned.offset));
   }
+}
+
+void Values::make_room_for(BlockShare share) {
+  pool_.grow_to(bound_memory(program_, share).blocked.total());
+}
+
+std::vector<ValueId> Values::blocked_values() const {
+  std::vector<ValueId> ids;
+  for (const auto& [id, share] : shares_) ids.push_back(id);
+  std::ranges::sort(ids);
+  return ids;
 }
 
 std::span<std::byte> Values::workspace() const {

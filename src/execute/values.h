@@ -47,8 +47,12 @@ Share share_shape(const Value& value, ElementType element, Rank rank, const Bloc
 
 class Values {
  public:
-  // The program and the block map must outlive it.
-  Values(const Program& program, Rank rank, const BlockMap& block_map);
+  // The program and the block map must outlive it. The member's share may grow to `room`.
+  Values(const Program& program, Rank rank, const BlockMap& block_map,
+         std::optional<BlockShare> room = {});
+
+  // Before its share grows to this, which is within that room.
+  void make_room_for(BlockShare share);
 
   Pool& pool() { return pool_; }
   std::span<std::byte> workspace() const;
@@ -63,6 +67,8 @@ class Values {
   Share& start_share(ValueId id, const Value& shape);
   void drop_share(ValueId id) { shares_.erase(id); }
   Share& share(ValueId value) { return shares_.at(value); }
+
+  std::vector<ValueId> blocked_values() const;  // That have a share here, ascending.
 
   // Says which operation is in hand.
   void begin_operation(std::size_t number) { operation_ = number; }

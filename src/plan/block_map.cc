@@ -20,6 +20,12 @@ BlockMap::BlockMap(const Weights& weights) : size_(weights.size()) {
   for (std::uint64_t weight : weights) before_.push_back(before_.back() + weight);
 }
 
+Weights BlockMap::weights() const {
+  Weights weights;
+  for (Rank rank = 0; rank < size_; ++rank) weights.push_back(block_share(rank).weight);
+  return weights;
+}
+
 Rank BlockMap::owner(std::uint64_t block, std::uint64_t blocks) const {
   const std::uint64_t place = block * total() / blocks;
   if (heaviest_ * size() == total()) return static_cast<Rank>(place / heaviest_);

@@ -42,6 +42,8 @@ class BlockMap {
   Rank size() const { return size_; }
   BlockShare block_share(Rank rank) const { return {before(rank + 1) - before(rank), total()}; }
 
+  Weights weights() const;
+
   BlockRange owned(Rank rank, std::uint64_t blocks) const {
     return {divide_up(before(rank) * blocks, total()),
             divide_up(before(rank + 1) * blocks, total())};

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "execute/dealing/pace_dealer.h"
 #include "execute/samples/records.h"
 #include "plan/cost/gang_rates.h"
 #include "plan/geometry.h"
@@ -13,25 +14,13 @@
 #include "plan/memory_bound.h"
 #include "plan/samples/schedule.h"
 #include "plan/tunables.h"
+#include "plan/weights.h"
 #include "plan/work_scale.h"
 #include "schedule/rooms.h"
 #include "schedule/tunables.h"
 
 namespace harrow {
 namespace {
-
-// The number of blocks in which the most elements are worked on.
-std::uint64_t usual_blocks(const Program& program) {
-  std::map<std::uint64_t, double> elements{{1, 0}};
-  for (const Operation& operation : program.operations) {
-    for (const ValueId id : results_of(operation)) {
-      if (!program.values[id].blocked()) continue;
-      const double size = whole_elements(program.values[id]);
-      elements[volume(worked_blocks(program, operation))] += size * operation.steps;
-    }
-  }
-  return std::ranges::max_element(elements, {}, [](auto& entry) { return entry.second; })->first;
-}
 
 double elements_exchanged(const Program& program, Rank gang_size) {
   double elements = 0;
@@ -60,20 +49,6 @@ std::vector<Rank> aligned_sizes(const Program& program, const JobShape& shape) {
   return sizes;
 }
 
-// From `fits`, which does or is zero, up to `most`.
-std::uint64_t largest_room(const Program& program, Bytes allowance, std::uint64_t whole,
-                           std::uint64_t fits, std::uint64_t most) {
-  const auto would_fit = [&](std::uint64_t room) {
-    return bound_memory(program, BlockShare{room, whole}).total() <= allowance;
-  };
-  if (fits >= most || would_fit(most)) return std::max(fits, most);
-  while (most - fits > std::max(1.0, schedule::kRoomPrecision * most)) {
-    const std::uint64_t middle = std::midpoint(fits, most);
-    (would_fit(middle) ? fits : most) = middle;
-  }
-  return fits;
-}
-
 // A larger part takes longer to restore, in proportion at worst.
 std::uint64_t most_room(const Plan& plan, std::uint64_t whole) {
   const double slack = std::max(1.0, kPromisedResumeTime / plan.prediction.resume_time);
@@ -94,8 +69,9 @@ Rooms rooms_of(const Plan& plan, Rank fewest, Bytes member_bytes, const std::vec
     const bool enough = allowance >= member_bytes;
     if (allowance <= last * (1 + schedule::kRoomPrecision)) continue;
     last = allowance;
-    const std::uint64_t room = largest_room(plan.program, allowance, rooms.whole, enough ? even : 0,
-                                            enough ? most_room(plan, rooms.whole) : even);
+    const std::uint64_t room =
+        largest_room(plan.program, allowance, rooms.whole, enough ? even : 0,
+                     enough ? most_room(plan, rooms.whole) : even, schedule::kRoomPrecision);
     if (room > 0) rooms.by_allowance[allowance] = room;
   }
   return rooms;
@@ -196,6 +172,12 @@ JobShape shape_of(const Plan& plan, std::vector<Bytes> caps) {
   }
   lower_floor(shape, plan, caps);
   return shape;
+}
+
+void allow_for_dealing(JobShape& shape, const Plan& plan, Bytes cap) {
+  if (plan.has_whole_samples() || !can_be_dealt_again(plan.program)) return;
+  const Bytes wanted = memory_for_dealing(plan.program, {1, std::max<Rank>(shape.min_nodes, 2)});
+  shape.member_bytes = std::max(shape.member_bytes, std::min(wanted, gang_allowance(cap)));
 }
 
 JobShape refitted(JobShape stored, const Plan& plan, std::vector<Bytes> caps) {

@@ -12,6 +12,10 @@ namespace harrow {
 // of those sizes, and not the plan's equal ones.
 JobShape shape_of(const Plan& plan, std::vector<Bytes> caps = {});
 
+// For a cluster of several hosts, whose gangs deal their blocks again as they go. A member of the
+// smallest gang may then take more than an equal share, as far as a node of `cap` allows.
+void allow_for_dealing(JobShape& shape, const Plan& plan, Bytes cap);
+
 // `stored` is a shape of this plan, for other nodes. The same, with what depends on the nodes'
 // memory found again.
 JobShape refitted(JobShape stored, const Plan& plan, std::vector<Bytes> caps);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "execute/dealing/pace_dealer.h"
 #include "plan/memory_bound.h"
 #include "plan/testing/examples.h"
 #include "schedule/rooms.h"
@@ -44,6 +45,17 @@ class ShapeWithAWish : public testing::Test {
 
   const Plan plan_ = make();
 };
+
+TEST_F(ShapeWithAWish, NoMemberThatIsDealtMoreExceedsTheBoundThatUsersSee) {
+  JobShape shape = shape_of(plan_, std::vector(kNodes, kCap));
+  allow_for_dealing(shape, plan_, kCap);
+  EXPECT_LE(shape.member_bytes, gang_allowance(kCap));
+  for (const Rank size : {shape.min_nodes, shape.min_nodes + 3, 2 * shape.min_nodes}) {
+    const BlockShare room = PaceDealer(plan_.program, {1, size}, shape.member_bytes, {}).room();
+    EXPECT_LE(bound_memory(plan_.program, room).total(), shape.member_bytes);
+    EXPECT_TRUE(size < 2 * shape.min_nodes || room.weight * size > room.total);
+  }
+}
 
 TEST_F(ShapeWithAWish, OnlyMemorySetsItsFloor) {
   const JobShape shape = shape_of(plan_, std::vector(kNodes, kCap));

@@ -74,6 +74,9 @@ struct GangSetup {
   std::optional<Borrowed> relay;  // Another of the job's nodes, to fetch the job's inputs from.
   Bytes usual_memory = 0;         // Of a member. It holds no more until it has read the plan.
   std::uint64_t key_offset = 0;   // See Following.
+  // Unless it is 0, the gang deals its blocks again as it goes (execute/dealing/dealer.h), and a
+  // member may take so much memory for a larger share.
+  Bytes memory_for_dealing = 0;
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.
@@ -235,6 +238,9 @@ struct Report {
   bool leaving = false;  // Its node is about to stop.
   std::optional<Bytes> bytes_restored;  // So far, while it reads its checkpoint.
   Saving saving = Saving::kUnable;
+  // From rank 0, if they are not those of the gang's setup: its weights now, and at `capture`.
+  Weights weights;
+  Weights weights_of_capture;
 };
 
 }  // namespace harrow::schedule

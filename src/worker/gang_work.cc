@@ -13,6 +13,7 @@
 #include "base/timesheet.h"
 #include "execute/accuracy/auditing.h"
 #include "execute/capture.h"
+#include "execute/dealing/pace_dealer.h"
 #include "execute/samples/sample_runner.h"
 #include "execute/sum_file.h"
 #include "migration/older_plans.h"
@@ -183,16 +184,30 @@ class GangWork {
     }
     spdlog::debug("job {}: its bound in a gang of {} is {} bytes", join_request_.job,
                   setup_.members.size(), needed + library_memory());
-    take_memory(needed);
+    take_memory(std::max(needed, make_dealer(plan, allowed)));
     require_runnable(plan, [&] { return inputs_->leaf_file; });
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
-    const ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
-                              *supervisor_, self->profile.threads, setup_.weights};
+    ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
+                        *supervisor_, self->profile.threads, setup_.weights};
+    if (dealer_) setup.dealer = &*dealer_;
     if (plan.has_whole_samples()) {
       samples_.emplace(setup, parts_.disk.scratch_path().parent_path());
     } else {
       executor_.emplace(setup);
     }
+  }
+
+  // Returns the memory that the member needs for its largest share. 0 if the shares stay.
+  Bytes make_dealer(const Plan& plan, Bytes allowed) {
+    const Bytes most = std::min(setup_.memory_for_dealing, allowed);
+    if (most == 0 || plan.has_whole_samples() || !can_be_dealt_again(plan.program)) return 0;
+    dealer_.emplace(plan.program, block_share(), most, [this](const Weights& weights) {
+      if (join_request_.rank == 0 && !std::exchange(has_dealt_, true))
+        spdlog::info("job {}: gang {} has dealt its blocks again, by its members' speeds",
+                     join_request_.job, join_request_.gang);
+      supervisor_->dealt(weights);
+    });
+    return member_bytes(plan, dealer_->room());
   }
 
   Checksum execute(const Assignment& assignment, SliceRange slices, const Path& sum_file) {
@@ -234,6 +249,8 @@ class GangWork {
   std::optional<JobFiles::Inputs> inputs_;
   PriorityKeeper service_;
   std::optional<MemberSupervisor> supervisor_;
+  std::optional<PaceDealer> dealer_;
+  bool has_dealt_ = false;
   std::optional<Executor> executor_;
   std::optional<SampleRunner> samples_;  // In its place.
 };

@@ -397,12 +397,17 @@ void MemberSupervisor::captured(const Position& position, std::unique_ptr<Captur
     capture.trouble.clear();
     Bytes shards = 0;
     for (std::size_t i = 0; i < image->sections(); ++i) shards += shard_bytes(image->size(i));
-    const BlockShare block_share = BlockMap(setup_.weights).block_share(join_request_.rank);
+    const BlockShare block_share =
+        BlockMap(dealt_.empty() ? setup_.weights : dealt_).block_share(join_request_.rank);
     kept_ = {{join_request_.job, join_request_.gang, capture.number},
              shards / block_share.weight * block_share.total / setup_.members.size()};
   }
   // The coordinator must never see a checkpoint ahead of the gang that took it.
-  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.step = capture.step; });
+  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) {
+    report.step = capture.step;
+    HARROW_CHECK(!report.capture);  // The coordinator has heard of the one before.
+    report.weights_of_capture = report.weights;
+  });
   const std::stop_source abandon;
   abandon_ = position.invariant() ? std::stop_source(std::nostopstate) : abandon;
   if (image) image->pace_spills(saving_);
@@ -425,6 +430,12 @@ void MemberSupervisor::stand_still_for_last_save() {
   while (stands() && mailbox_.capturing() && rest(kStepSampleInterval, stop_)) {
     hang_detection::beat();
   }
+}
+
+void MemberSupervisor::dealt(const Weights& weights) {
+  dealt_ = weights;
+  if (join_request_.rank != 0) return;
+  mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) { report.weights = weights; });
 }
 
 std::uint64_t MemberSupervisor::step_at(const Position& position) const {

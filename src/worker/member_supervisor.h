@@ -50,6 +50,9 @@ class MemberSupervisor : public Supervisor {
   bool files_have_room() override { return lack_of_room_.empty(); }
   void captured(const Position& position, std::unique_ptr<CaptureImage> image) override;
 
+  // The gang's blocks now lie by these weights.
+  void dealt(const Weights& weights);
+
  private:
   std::uint64_t step_at(const Position& position) const;
   Position end_of_task() const;
@@ -82,6 +85,7 @@ class MemberSupervisor : public Supervisor {
   const NodeParts& parts_;
   const JoinRequest& join_request_;
   const GangSetup& setup_;
+  Weights dealt_;  // None while the setup's hold.
   const Plan& plan_;
   Mailbox& mailbox_;
   const std::stop_token stop_;

@@ -48,6 +48,7 @@ Exchange::Exchange(Context& context, const Phase& phase, Bytes freed_per_block,
       blocks_to_compute_(context.block_map.owned(context.rank, phase_blocks_).size()),
       blocks_to_allocate_(blocks_to_compute_ - blocks_held),
       blocks_at_once_(phase.blocks_at_once),
+      link_ends_(context.dealer != nullptr),
       transfers_(context) {
   const ExchangeShape shape = exchange_shape(context.program, phase);
   const Value& result = context.program.values[phase.result];
@@ -150,11 +151,13 @@ void Exchange::deliver(std::uint64_t block, std::vector<Piece> pieces) {
 }
 
 void Exchange::finish() {
+  link_ends_.note_computed();
   while (receives_posted_ < incoming_.size()) {
     transfers_.wait();
     receive_while_there_is_room();
   }
   transfers_.finish();
+  context_.waited_for_late_peers += link_ends_.time_for_late_peers();
 }
 
 // The same on every member. A block feeds result blocks that are at least `spacing` apart, which
@@ -242,7 +245,10 @@ void Exchange::send_gathered() {
               : append_joined(buffers, std::views::transform(piece.stretches(), only_to_read),
                               *length++);
     }
-    transfers_.send(peer, std::move(buffers), [this, message] { on_departure(message); });
+    transfers_.send(peer, std::move(buffers), [this, message, peer] {
+      on_departure(message);
+      link_ends_.note_message(peer);
+    });
   }
   gathered_.clear();
   blocks_gathered_ = 0;
@@ -285,11 +291,16 @@ void Exchange::receive(const Message& message) {
     narrow_ ? narrow_->append_room(buffers, piece.elements, length)
             : append_joined(buffers, piece.elements.writable(), length);
   });
-  transfers_.receive(context_.block_map.owner(message.blocks.begin, phase_blocks_),
-                     std::move(buffers), [this, &message] { on_arrival(message); });
+  transfers_.receive(sender_of(message), std::move(buffers),
+                     [this, &message] { on_arrival(message); });
+}
+
+Rank Exchange::sender_of(const Message& message) const {
+  return context_.block_map.owner(message.blocks.begin, phase_blocks_);
 }
 
 void Exchange::on_arrival(const Message& message) {
+  link_ends_.note_message(sender_of(message));
   for_each_piece(message, [&](Piece& piece, Piece& first, std::uint64_t number) {
     piece.magnitude = first.magnitude;
     if (narrow_) narrow_->unpack(piece.elements, bytes_to_send(number), number);

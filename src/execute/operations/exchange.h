@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "execute/context.h"
+#include "execute/dealing/link_ends.h"
 #include "execute/operations/narrow_pieces.h"
 #include "execute/transfers.h"
 #include "plan/geometry.h"
@@ -88,6 +89,7 @@ class Exchange {
   double progress_by_receiving() const;
   void allocate_for(std::span<const Message> messages);
   void receive(const Message& message);
+  Rank sender_of(const Message& message) const;
   void on_arrival(const Message& message);
   void receive_while_there_is_room();
 
@@ -120,6 +122,7 @@ class Exchange {
   std::vector<Message> incoming_;
   std::size_t receives_posted_ = 0;
   std::list<Outgoing> outgoing_;
+  LinkEnds link_ends_;
   Transfers transfers_;
 };
 

@@ -6,9 +6,11 @@
 
 #include <future>
 
+#include "execute/dealing/pace_dealer.h"
 #include "execute/executor.h"
 #include "execute/testing/file_checkpoint.h"
 #include "execute/testing/problem.h"
+#include "execute/testing/restless_dealer.h"
 #include "plan/geometry.h"
 #include "plan/memory_bound.h"
 #include "wire/gang.h"
@@ -43,8 +45,16 @@ class ExecutorTest : public testing::Test {
       members.push_back(std::async(std::launch::async, [&, spec] {
         std::unique_ptr<Transport>& transport = transports[spec.rank];
         if (supervisors.size() > 1) transport = hosts_[spec.rank].port.form(spec, Seconds(60));
-        Executor executor(
-            {plan, problem.leaf_file, transport.get(), supervisors[spec.rank], threads_, weights_});
+        Kind& supervisor = supervisors[spec.rank];
+        const BlockMap first = weights_.empty() ? BlockMap(supervisors.size()) : BlockMap(weights_);
+        RestlessDealer dealer(first.block_share(spec.rank), epochs_, [&](const Weights& weights) {
+          deals_ += spec.rank == 0;
+          if constexpr (std::derived_from<Kind, EagerSupervisor>) supervisor.dealt = weights;
+        });
+        ExecutorSetup setup{plan,       problem.leaf_file, transport.get(),
+                            supervisor, threads_,          weights_};
+        if (is_restless_ && transport && can_be_dealt_again(plan.program)) setup.dealer = &dealer;
+        Executor executor(setup);
         for (RangeTask task : tasks) {
           task.snapshot_file = snapshot_file(problem, spec.rank);
           executor.run(task);
@@ -72,12 +82,14 @@ class ExecutorTest : public testing::Test {
                                                const RangeTask& task) {
     supervisors_ = std::vector<EagerSupervisor>(size);
     supervisors_.back().asks = true;
+    supervisors_.back().lets_some_pass = is_restless_;
     run_gang(problem, plan, supervisors_, {task});
     std::vector<FileCheckpoint> checkpoints;
     for (const auto& [position, file] : supervisors_.front().captures) {
       FileCheckpoint& checkpoint = checkpoints.emplace_back();
       checkpoint.at = position;
-      checkpoint.weights = weights_;
+      const Weights& dealt = supervisors_.front().dealt_at.at(position);
+      checkpoint.weights = dealt.empty() ? weights_ : dealt;
       for (auto& member : supervisors_) checkpoint.captures.push_back(member.captures.at(position));
     }
     return checkpoints;
@@ -106,7 +118,9 @@ class ExecutorTest : public testing::Test {
   Host hosts_[kLargestGang];
   std::vector<EagerSupervisor> supervisors_;
   std::uint64_t epochs_ = 0;
+  std::atomic<unsigned> deals_ = 0;
   // Of the next gangs.
+  bool is_restless_ = false;
   Weights weights_;
   unsigned threads_ = 1;
 };

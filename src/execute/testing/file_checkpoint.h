@@ -37,7 +37,9 @@ struct SlowDisk : SpillPacer {
 // only after the next operation, which has meanwhile given up the pieces, and may have had them
 // spilled, late. So the read throws if any operation writes to what a capture has pinned.
 struct EagerSupervisor : Supervisor {
-  Wish checkpoint_wish(const Position&) override { return asks ? Wish::kDue : Wish::kNone; }
+  Wish checkpoint_wish(const Position&) override {
+    return asks && !(lets_some_pass && ++chances % 2 == 1) ? Wish::kDue : Wish::kNone;
+  }
   std::size_t count_sections(Bytes checkpoint_size) override { return 1 + checkpoint_size % 3; }
 
   std::vector<File> capture_files(std::span<const Bytes> sizes) override {
@@ -52,6 +54,7 @@ struct EagerSupervisor : Supervisor {
 
   void captured(const Position& position, std::unique_ptr<CaptureImage> taken) override {
     image = std::move(taken);
+    dealt_at[position] = dealt;
     image->pace_spills(std::make_shared<SlowDisk>());
     latest = captures[position] = folder.path() / std::to_string(captures.size());
   }
@@ -73,6 +76,11 @@ struct EagerSupervisor : Supervisor {
   }
 
   bool asks = false;
+  bool lets_some_pass =
+      false;  // Every other chance, since a gang deals only where it does not save.
+  unsigned chances = 0;
+  Weights dealt;  // If the gang has changed its first weights.
+  std::map<Position, Weights> dealt_at;
   TemporaryFolder folder;
   std::map<Position, Path> captures;
   Path latest;

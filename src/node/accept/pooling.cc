@@ -65,7 +65,7 @@ ClusterProfile profile_of_part(const ClusterView& cluster, const std::vector<Byt
 std::optional<Seconds> real_time(const Plan& pooled, const std::vector<Bytes>& caps) {
   const JobShape shape = shape_of(pooled, caps);
   if (!holds(caps, shape)) return std::nullopt;
-  std::vector<schedule::MemberCapacity> capacities;
+  std::vector<MemberCapacity> capacities;
   for (const Bytes cap : caps) {
     if (const std::uint64_t room = schedule::room_of(shape, cap)) capacities.push_back({room});
   }

@@ -37,14 +37,14 @@ std::vector<Borrowed> Gang::nodes() const {
 }
 
 bool Gang::is_even() const {
-  return std::ranges::count(weights, weights.front()) == std::ssize(weights);
+  return std::ranges::count(present_weights(), present_weights().front()) == size();
 }
 
 std::vector<float> Gang::shares() const {
   std::vector<float> shares;
   if (is_even()) return shares;
-  const double total = std::reduce(weights.begin(), weights.end());
-  for (const std::uint64_t weight : weights) shares.push_back(weight / total);
+  const double total = std::reduce(present_weights().begin(), present_weights().end());
+  for (const std::uint64_t weight : present_weights()) shares.push_back(weight / total);
   return shares;
 }
 

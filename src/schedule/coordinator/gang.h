@@ -65,7 +65,10 @@ struct Gang {
   Epoch epoch;
   Revision loan = 0;
   std::vector<GangMember> members;  // By rank.
-  Weights weights;
+  Weights weights;                  // With which it began.
+  bool deals_itself = false;        // See execute/dealing/dealer.h.
+  Weights dealt;                    // Its latest, if it has,
+  Weights dealt_at_capture;         // and those of the checkpoint that is coming in.
   Seconds formed_at{};
   Seconds asked_to_join_at{};
 
@@ -111,6 +114,7 @@ struct Gang {
   Rank size() const { return members.size(); }
   bool has_task() const { return assignment.kind == Assignment::Kind::kTask; }
   std::vector<Borrowed> nodes() const;
+  const Weights& present_weights() const { return dealt.empty() ? weights : dealt; }
   bool is_even() const;
   std::vector<float> shares() const;  // None if it is even.
 

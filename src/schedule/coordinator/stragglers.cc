@@ -1,4 +1,5 @@
 #include "schedule/coordinator/stragglers.h"
+#include "execute/dealing/tunables.h"
 
 #include <spdlog/spdlog.h>
 
@@ -14,6 +15,7 @@ namespace {
 // A job's status names a slow member that has cost its gang this share of at least this time.
 constexpr double kToldLoss = 0.2;
 constexpr Seconds kLongStraggling{20};
+constexpr Seconds kTimeToDeal{15};
 
 // If even its slowest member mostly waits, uneven shares would only put more on the others' links.
 bool is_bound_by_links(const Gang& gang) {
@@ -25,6 +27,16 @@ bool is_bound_by_links(const Gang& gang) {
   };
   return std::ranges::any_of(gang.members, is_elsewhere) &&
          std::ranges::all_of(gang.members, mostly_waits);
+}
+
+// A gang that has dealt its own blocks has done so by finer measurements than the coordinator's.
+// Other weights on the same nodes gain only what lies beyond its members' rooms.
+double time_as_it_is(const Rooms& rooms, const std::vector<MemberCapacity>& capacities,
+                     const Gang& gang) {
+  const double time = time_for_blocks(rooms, capacities, gang.present_weights());
+  if (gang.dealt.empty()) return time;
+  const double best = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
+  return std::min(time, std::max(best, time / dealing::kMostGrowth));
 }
 
 }  // namespace
@@ -55,9 +67,11 @@ std::size_t Stragglers::spares_worth_asking_for(const Gang& gang) const {
 bool Stragglers::worth_changing_to(const Gang& gang,
                                    const std::vector<MemberCapacity>& capacities) const {
   if (!gang.has_task() || gang.duplicate || gang.steps_worked == 0) return false;
+  // It may yet relieve the member by itself, and first touches of memory make any member look slow.
+  if (gang.deals_itself && job_.now - gang.formed_at < kTimeToDeal) return false;
   if (gang.is_even() && is_bound_by_links(gang)) return false;
   const Rooms& rooms = job_.shape.rooms;
-  const double at_present = time_for_blocks(rooms, job_.capacities_of(gang.nodes()), gang.weights);
+  const double at_present = time_as_it_is(rooms, job_.capacities_of(gang.nodes()), gang);
   const double changed = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
   // Only the time on blocks is known to shrink. A slow member's traffic may, but need not.
   const Seconds age = job_.now - gang.formed_at;
@@ -82,7 +96,7 @@ std::string Stragglers::hindrance() const {
     std::vector<MemberCapacity> capacities = job_.capacities_of(gang.nodes());
     const auto slowest = std::ranges::max_element(capacities, {}, &MemberCapacity::slowness);
     const NodeId& node = gang.members[slowest - capacities.begin()].borrowed.node.id;
-    const double at_present = time_for_blocks(rooms, capacities, gang.weights);
+    const double at_present = time_as_it_is(rooms, capacities, gang);
     for (MemberCapacity& capacity : capacities) capacity.slowness = 1;
     const double sound = time_for_blocks(rooms, capacities, choose_weights(rooms, capacities));
     if ((1 - sound / at_present) * std::min(1.0, gang.time_on_blocks / age) < kToldLoss) continue;
