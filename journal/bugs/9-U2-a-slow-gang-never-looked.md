@@ -10,9 +10,9 @@ Real jobs can meet this too: the prediction is for the plan's best gang, and the
 
 **Fix.** A gang of one first looks after 2 ms of predicted time. Later looks follow the measured pace, as before.
 At first all gangs did so, which was wrong. Each member counts that time by itself, so it is part of the gang's protocol, and an independent test of a rolling upgrade found that gangs of both releases broke at their first look.
-A larger gang so still looks after 0.1 s. It is late only if it is a hundred times slower than predicted, which takes `--max-flops`. To cure that, the coordinator would have to tell all members once the format has risen.
+So the coordinator now tells all members of a new gang to look early, once format 10 is active. Until then a larger gang looks after 0.1 s.
 
-**Tests.** `Lookout.ANodeThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds` and `AGangFirstLooksWhereMembersOfFormat9Do`. `tests/test_slow_gangs.py` is an expected failure for a gang of two, which first saves at 61% of its steps, where a gang of one does at 20%. The old test's successor, `test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints`, gives its nodes fixed rates, so it is the same on any processor.
+**Tests.** `Lookout.ANodeThatIsFiveHundredTimesSlowerThanPredictedLooksWithinTwoSeconds` and `AGangFirstLooksWhereMembersOfFormat9Do`. In `tests/test_slow_gangs.py` a gang of two must save in the first third of its steps; it used to at 61%. The old test's successor, `test_on_smaller_nodes_a_dense_job_and_a_sliced_one_go_on_from_their_checkpoints`, gives its nodes fixed rates, so it is the same on any processor.
 With those no operation is cut into stages, which was the old test's other way to fail. Both its plans turned out to fit the smaller nodes [as they were](9-M6-began-again-on-larger-nodes.md), so a new layout has a test of its own.
 
-**Cost.** None.
+**Cost.** One or two more votes for each gang.

@@ -36,7 +36,8 @@ class Executor::Member {
         loader_(std::in_place, context_, setup.leaf_file),
         leaf_file_(setup.leaf_file),
         sum_layout_(setup.plan),
-        room_for_all_phases_(setup.room_for_all_phases) {
+        room_for_all_phases_(setup.room_for_all_phases),
+        lookout_(setup.looks_early || context_.gang_size == 1) {
     context_.count_done = [this](double share) { count_done(share); };
   }
 
@@ -526,7 +527,7 @@ class Executor::Member {
     std::uint32_t operations = 1;  // None within a batch.
     double done = 0;               // The share of them.
   } in_hand_;                      // What is being executed.
-  Lookout lookout_{context_.gang_size == 1};
+  Lookout lookout_;
   Seconds busy_{};
   Seconds waited_for_pins_{};
   Clock::time_point counted_until_;

@@ -89,6 +89,7 @@ struct ExecutorSetup {
   Weights weights;                // The same on every member. None: equal weights.
   Bytes room_for_all_phases = 0;  // Beyond the plan's bound, for one that will serve further jobs.
   Dealer* dealer = nullptr;       // For all members or none. Without one, the weights stay.
+  bool looks_early = false;       // The same on every member: see lookout.h.
 };
 
 struct RangeTask {

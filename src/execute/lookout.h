@@ -24,7 +24,8 @@ class Lookout {
   // A stride is a power of two of seconds, and is sent as a number of this many bits.
   static constexpr int kStrideBits = 6;
 
-  explicit Lookout(bool is_alone = false) : stride_(is_alone ? kFirstLookAlone : kFirstLookAfter) {}
+  // All members must agree on `is_early`.
+  explicit Lookout(bool is_early = false) : stride_(is_early ? kEarlyFirstLook : kFirstLookAfter) {}
 
   // Returns whether to look after this operation. Every member gets the same answer.
   bool passes(Seconds predicted) { return (since_look_ += predicted) >= stride_; }

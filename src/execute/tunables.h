@@ -42,11 +42,10 @@ inline constexpr unsigned kStreamsPerSpiller = 2;
 inline constexpr std::uint64_t kPinsWithoutSpilling = 2048;
 
 // A gang first looks whether a checkpoint is overdue after this much predicted time, which gives it
-// a pace. One that is twenty times slower than predicted has then run for two seconds. Each member
-// counts by itself, so this must not differ between releases that run side by side.
+// a pace. One that is a thousand times slower than predicted has then run for two seconds.
+inline constexpr Seconds kEarlyFirstLook{0.002};
+// Each member counts by itself, so a gang that may have members of format 9 looks when those do.
 inline constexpr Seconds kFirstLookAfter{0.1};
-// One node may stand in for a whole gang, and so be far slower still. It has nobody to wait for.
-inline constexpr Seconds kFirstLookAlone{0.002};
 // Work that took less counts as having taken this long: a few quick operations say nothing of how
 // long the next will take.
 inline constexpr Seconds kLeastTimeForAPace{1};

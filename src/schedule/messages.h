@@ -77,6 +77,7 @@ struct GangSetup {
   // Unless it is 0, the gang deals its blocks again as it goes (execute/dealing/dealer.h), and a
   // member may take so much memory for a larger share.
   Bytes memory_for_dealing = 0;
+  bool looks_early = false;  // See execute/lookout.h.
 };
 
 // One piece of work. Rank 0 gets it, and passes it on to the gang.

@@ -189,6 +189,7 @@ class GangWork {
     supervisor_.emplace(parts_, join_request_, setup_, plan, mailbox_, service_, stop_);
     ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                         *supervisor_, self->profile.threads, setup_.weights};
+    setup.looks_early = setup_.looks_early;
     if (dealer_) setup.dealer = &*dealer_;
     if (plan.has_whole_samples()) {
       samples_.emplace(setup, parts_.disk.scratch_path().parent_path());

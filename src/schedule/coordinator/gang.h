@@ -66,6 +66,7 @@ struct Gang {
   Revision loan = 0;
   std::vector<GangMember> members;  // By rank.
   Weights weights;                  // With which it began.
+  bool has_newest_votes = false;    // No member is of format 9, which votes otherwise.
   bool deals_itself = false;        // See execute/dealing/dealer.h.
   Weights dealt;                    // Its latest, if it has,
   Weights dealt_at_capture;         // and those of the checkpoint that is coming in.
