@@ -39,7 +39,8 @@ std::vector<Seconds> loads_of(std::span<const Effort> spell) {
   std::ranges::transform(spell, times.begin(), &Effort::time);
   const Seconds usual = median_of(times);
   for (const Effort& one : spell) {
-    loads.push_back(one.computing);
+    const Seconds late = one.time - std::max(usual, one.computing);
+    loads.push_back(one.computing + std::max(late, Seconds{0}));
   }
   return loads;
 }
@@ -87,8 +88,7 @@ void PaceDealer::learn_costs(std::span<const Effort> spell) {
 
   const std::vector<Seconds> loads = loads_of(spell);
   const double unexplained = 1 - std::ranges::max(loads) / longest;
-  const Seconds least =
-      longest * std::lerp(0.6, 1.0, std::min(unexplained / 0.25, 1.0)) / most_flops;
+  const Seconds least = longest * std::min(unexplained / kWaitingForLinks, 1.0) / most_flops;
   std::vector<Seconds> seen;
   for (std::size_t rank = 0; rank < spell.size(); ++rank) {
     if (spell[rank].flops > 0) seen.push_back(std::max(loads[rank] / spell[rank].flops, least));
