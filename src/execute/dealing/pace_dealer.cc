@@ -39,8 +39,7 @@ std::vector<Seconds> loads_of(std::span<const Effort> spell) {
   std::ranges::transform(spell, times.begin(), &Effort::time);
   const Seconds usual = median_of(times);
   for (const Effort& one : spell) {
-    const Seconds late = one.time - std::max(usual, one.computing);
-    loads.push_back(one.computing + std::max(late, Seconds{0}));
+    loads.push_back(one.time);
   }
   return loads;
 }
