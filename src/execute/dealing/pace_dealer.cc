@@ -39,7 +39,8 @@ std::vector<Seconds> loads_of(std::span<const Effort> spell) {
   std::ranges::transform(spell, times.begin(), &Effort::time);
   const Seconds usual = median_of(times);
   for (const Effort& one : spell) {
-    loads.push_back(one.time);
+    const Seconds late = one.time - std::max(usual, one.computing);
+    loads.push_back(one.computing + std::max(late, Seconds{0}));
   }
   return loads;
 }
