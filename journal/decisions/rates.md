@@ -94,3 +94,19 @@ predictions still run short, `deep` always by about 30%. The 32-core host was no
 - One node that cannot take part spoils its group's survey each time, as when its cap leaves 8 threads no room (32 MiB).
 - The prediction is for a job alone, and leaves out checkpoints, failures and the queue.
 - A pinned network rate is taken to hold for one link too, and to cost its full time in computing.
+
+## Why the probe read a third to a half of plain TCP
+
+On [96 machines](../measurements/the-heavy-night.md) the survey read 118 MB/s, where plain TCP carried 233 at the median machine, and 132 at the slowest. A round ends with the slowest of its 32 members, so every host was given that one's rate.
+A gang's prediction then took the slowest of its hosts again. Exchanges were predicted 1.8 times too long, and large jobs wished for more nodes than they needed to resume in time.
+
+Each member now times its own part of a round. MB/s at the median machine:
+
+| | 14 machines | 96 others |
+|---|---|---|
+| plain TCP, all to all | 272 | TCP96 |
+| whole rounds, as before | 160 to 184 | 126 |
+| what a member receives between a quarter and three quarters of a round | 350 | |
+| **what it sends and receives, from the start until three quarters of its messages are done** | | 224 |
+
+The third row read too high, since members received ahead of their own sending. Within one host the rounds stay as they were: its nodes share their cores, so the last of them tells the host's pace.
