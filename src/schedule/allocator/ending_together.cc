@@ -37,18 +37,6 @@ struct Taker {
   bool grows_in_vain() const { return grows() && *size < next_useful_size(*job); }
 };
 
-// A few nodes fewer may send far fewer bytes: see JobShape::aligned_sizes.
-void align(const Taker& taker) {
-  std::size_t& size = *taker.size;
-  const std::vector<Rank>& aligned = taker.job->entry->shape.aligned_sizes;
-  const auto above = std::ranges::upper_bound(aligned, size);
-  if (above == aligned.begin()) return;
-  const std::size_t below = *std::prev(above);
-  if (below >= std::max(taker.size_before, next_useful_size(*taker.job)) &&
-      size - below <= kMostAlignment * size)
-    size = below;
-}
-
 // One by one, to the job that would then end last. If some would get too few to put to work, the
 // shortest of them leaves its nodes to the others, and so on. Returns false if all have done so.
 bool give_to_the_last(std::vector<Taker> takers, std::size_t nodes) {
@@ -59,14 +47,12 @@ bool give_to_the_last(std::vector<Taker> takers, std::size_t nodes) {
       ++*std::ranges::max_element(open, {}, &Taker::time_left)->size;
     }
     auto vain = takers | std::views::filter(&Taker::grows_in_vain);
-    if (vain.empty()) break;
+    if (vain.empty()) return std::ranges::any_of(takers, &Taker::grows);
     const auto shortest = std::ranges::min_element(vain, {}, &Taker::time_before).base();
     nodes = *shortest->size - shortest->size_before;
     *shortest->size = shortest->size_before;
     takers.erase(shortest);
   }
-  std::ranges::for_each(takers, align);
-  return std::ranges::any_of(takers, &Taker::grows);
 }
 
 }  // namespace
