@@ -252,8 +252,9 @@ inline constexpr Seconds kRegroupTime{1};
 // A gang that is to be formed anew computes nothing during its last save, for at most this long.
 // That keeps it from its next step no longer than a failure would, which takes as long to notice.
 inline constexpr Seconds kLongestStandForASave{15};
-// If further members helped in full, which they do not, growing must save this many times its cost.
-inline constexpr double kGainPerCostOfGrowth = 1.5;
+// Growing must save this many times its cost. Further members help less than in full, and a first
+// regrouping between busy hosts takes half as long again as is assumed.
+inline constexpr double kGainPerCostOfGrowth = 2;
 // In a job's pace, its prediction counts as much as this share of a run that was measured.
 inline constexpr double kWeightOfPrediction = 0.02;
 // A gang grows, a member counts as slow, or a range is run twice, only for more than this factor.
