@@ -23,24 +23,34 @@ It has no slow hosts, and its restores and saves already go at the links' rate, 
 | before | 151 | 119 | 736 |
 | with [room for arrivals](the-start-of-a-night.md), and the coordinator's changes | 144 | 112 | 723 |
 | and idle nodes to the last, with a gain of twice the cost | 141 | 108 | 703 |
-| **with 1.5 times the cost, and new jobs at their full share** | **134** | **101** | **711** |
+| with 1.5 times the cost, and new jobs at their full share | 134 | 101 | 711 |
+| **the same with twice the cost, as kept** | **133** | **101** | **706** |
 
 These were not used for any choice. They are means of 6 orders, or of 3 seeds of failures for the last four. *After* includes the room for arrivals.
 
 | | before | after |
 |---|---|---|
-| the quiet night, 3.5 times as long | 539 | 514 |
-| quiet and large, on nodes with 0.6 times the memory | 146, 789 | 137, 720 |
-| three quiet nights at once, on 500 nodes | 114 | 92 |
-| the production night, and its gangs | 8,166; 798 | 7,978; 324 |
-| with another seed of jobs | 8,343 | 8,167 |
-| with a failure every 20 minutes; no resume was late | 8,408 | 8,049 |
-| the standard night on one host | 196 | 196 |
+| the quiet night, 3.5 times as long | 539 | 520 |
+| quiet and large, on nodes with 0.6 times the memory | 146, 789 | 138, 726 |
+| three quiet nights at once, on 500 nodes | 114 | 96 |
+| the production night, and its gangs | 8,166; 798 | 8,023; 322 |
+| with another seed of jobs | 8,343 | 8,137 |
+| with a failure every 20 minutes; no resume was late | 8,408 | 8,093 |
+| the standard night on one host, at 1.5 times the cost | 196 | 196 |
+
+## On the 96 machines
+
+One quiet night with these changes, at 1.5 times the cost, took 96 s. It had faster plans and dealt blocks too, so **the scheduler's own gain was not measured there.**
+Machines had no job for 11% of the time, against 22%. They stood still for saves for 4.5%, against 1.7%, and read checkpoints for 4%, against 4.5% of a longer night.
+Gangs of four to seven restored a wide checkpoint in 3.5 to 5.5 s, against 6 to 10 s. That is still only about half of the links' rate. For larger gangs the two nights show no clear difference.
+
+A regrouping took 6 to 9 s where 5 were assumed, so steps such as 7 to 9 nodes gained nothing. The factor therefore went back from 1.5 to 2, which has not been run there.
+One gang also grew by a node while jobs were queued, and gave it back 3 s later. The coordinator does not know when a waiting job will want its new nodes, and that is not mended.
 
 ## Decisions
 
 **Equal shares stay the rule, and the existing slack is used.** A node was always recalled for another owner only if that saved more than the giver's regrouping is worth. So a job now forgoes idle nodes only where its share would save it less than the least such worth, or is too few nodes to regroup for.
-Every state that this makes is one in which the old rule would have rested. The price is that middling jobs end later: the median turnaround in the quiet night rose by about 5 s against the row without it.
+Every state that this makes is one in which the old rule would have rested. The price is that middling jobs end later: the median turnaround in the quiet night rose by about 3 s against the row without it.
 
 **The coordinator says what it would use** (`Demand::least_growth`), and how long it has left at its own pace. The allocator could have guessed both, but two guesses that differ would hand nodes to and fro.
 
