@@ -239,7 +239,7 @@ TEST(Format, ARecordOrAMessageChangesOnlyTogetherWithTheFormat) {
       whole_layouts<schedule::TaskSet, schedule::Manifest, schedule::JoinRequest,
                     schedule::Assignment, schedule::Order, schedule::Report>();
   EXPECT_EQ(fmt::format("format {}: {:x}", own_version().format, checksum(bytes_of(layout))),
-            "format 10: 18c1e15dccdeea56")
+            "format 10: fc20e4c1a3ddc4d1")
       << "If that format is released, follow docs/formats/versions.md. Then note the new pair "
          "here.";
 }

@@ -239,9 +239,12 @@ struct Report {
   bool leaving = false;  // Its node is about to stop.
   std::optional<Bytes> bytes_restored;  // So far, while it reads its checkpoint.
   Saving saving = Saving::kUnable;
-  // From rank 0, if they are not those of the gang's setup: its weights now, and at `capture`.
+  // From rank 0 of a gang that deals its blocks: its weights now, and at `capture`; and by rank,
+  // the time for a flop at the latest of so many reviews.
   Weights weights;
   Weights weights_of_capture;
+  std::uint64_t reviews = 0;
+  std::vector<double> reviewed_costs;
 };
 
 }  // namespace harrow::schedule

@@ -190,7 +190,10 @@ class GangWork {
     ExecutorSetup setup{plan,         inputs_->leaf_file,    link_ ? &*link_ : nullptr,
                         *supervisor_, self->profile.threads, setup_.weights};
     setup.looks_early = setup_.looks_early;
-    if (dealer_) setup.dealer = &*dealer_;
+    if (dealer_) {
+      setup.dealer = &*dealer_;
+      supervisor_->dealt(setup_.weights);
+    }
     if (plan.has_whole_samples()) {
       samples_.emplace(setup, parts_.disk.scratch_path().parent_path());
     } else {
@@ -202,12 +205,20 @@ class GangWork {
   Bytes make_dealer(const Plan& plan, Bytes allowed) {
     const Bytes most = std::min(setup_.memory_for_dealing, allowed);
     if (most == 0 || plan.has_whole_samples() || !can_be_dealt_again(plan.program)) return 0;
-    dealer_.emplace(plan.program, block_share(), most, [this](const Weights& weights) {
-      if (join_request_.rank == 0 && !std::exchange(has_dealt_, true))
+    const auto on_deal = [this](const Weights& weights) {
+      if (join_request_.rank == 0 && !std::exchange(has_dealt_, true)) {
         spdlog::info("job {}: gang {} has dealt its blocks again, by its members' speeds",
                      join_request_.job, join_request_.gang);
+      }
       supervisor_->dealt(weights);
-    });
+    };
+    const auto on_review = [this](const std::vector<double>& costs) {
+      mailbox_.update(Mailbox::Urgency::kRoutine, [&](Report& report) {
+        ++report.reviews;
+        report.reviewed_costs = costs;
+      });
+    };
+    dealer_.emplace(plan.program, block_share(), most, PaceDealer::News{on_deal, on_review});
     return member_bytes(plan, dealer_->room());
   }
 

@@ -85,7 +85,7 @@ class MemberSupervisor : public Supervisor {
   const NodeParts& parts_;
   const JoinRequest& join_request_;
   const GangSetup& setup_;
-  Weights dealt_;  // None while the setup's hold.
+  Weights dealt_;  // None unless the gang deals its blocks.
   const Plan& plan_;
   Mailbox& mailbox_;
   const std::stop_token stop_;

@@ -38,8 +38,8 @@ class Dealer {
   virtual std::optional<Weights> deal(std::span<const Effort> efforts, const Weights& present,
                                       Bytes bytes) = 0;
 
-  // On every member, once the blocks lie by these weights.
-  virtual void dealt(const Weights& /*weights*/) {}
+  // On every member, once all blocks lie by these weights, which took so long.
+  virtual void dealt(const Weights& weights, Seconds took) = 0;
 };
 
 }  // namespace harrow

@@ -45,6 +45,28 @@ std::vector<Seconds> loads_of(std::span<const Effort> spell) {
   return loads;
 }
 
+// By rank, or none if the spell tells nothing. One that had no block counts as sound.
+std::vector<double> costs_in(std::span<const Effort> spell) {
+  const double most_flops = std::ranges::max(spell, {}, &Effort::flops).flops;
+  const Seconds longest = std::ranges::max(spell, {}, &Effort::time).time;
+  if (most_flops == 0 || longest <= Seconds{0}) return {};
+
+  const std::vector<Seconds> loads = loads_of(spell);
+  const double unexplained = 1 - std::ranges::max(loads) / longest;
+  const Seconds least = longest * std::min(unexplained / kWaitingForLinks, 1.0) / most_flops;
+  std::vector<Seconds> seen;
+  for (std::size_t rank = 0; rank < spell.size(); ++rank) {
+    if (spell[rank].flops > 0) seen.push_back(std::max(loads[rank] / spell[rank].flops, least));
+  }
+  if (std::ranges::min(seen) <= Seconds{0}) return {};
+
+  const Seconds usual = median_of(seen);
+  std::vector<double> costs;
+  for (auto next = seen.begin(); const Effort& one : spell)
+    costs.push_back(one.flops > 0 ? *next++ / usual : 1);
+  return costs;
+}
+
 // The largest share of all blocks that one member sends or receives.
 double share_moved(const BlockMap& before, const BlockMap& after, std::uint64_t whole) {
   std::uint64_t most = 0;
@@ -68,41 +90,16 @@ Bytes memory_for_dealing(const Program& program, BlockShare share) {
   return bound_memory(program, {most_room(units, share), units.whole}).total();
 }
 
-PaceDealer::PaceDealer(const Program& program, BlockShare share, Bytes allowance,
-                       std::function<void(const Weights&)> on_deal)
+PaceDealer::PaceDealer(const Program& program, BlockShare share, Bytes allowance, News news)
     : units_(units_of(program)),
       room_(largest_room(program, allowance, units_.whole,
                          units_.whole * share.weight / share.total, most_room(units_, share),
                          kRoomPrecision)),
-      on_deal_(std::move(on_deal)) {}
+      news_(std::move(news)) {}
 
 bool PaceDealer::wants_review(const Effort& own) {
   const Effort spell = since(own, reviewed_.empty() ? Effort{} : reviewed_.front());
   return spell.working >= kLeastSpell;
-}
-
-void PaceDealer::learn_costs(std::span<const Effort> spell) {
-  const double most_flops = std::ranges::max(spell, {}, &Effort::flops).flops;
-  const Seconds longest = std::ranges::max(spell, {}, &Effort::time).time;
-  if (most_flops == 0 || longest <= Seconds{0}) return;
-
-  const std::vector<Seconds> loads = loads_of(spell);
-  const double unexplained = 1 - std::ranges::max(loads) / longest;
-  const Seconds least = longest * std::min(unexplained / kWaitingForLinks, 1.0) / most_flops;
-  std::vector<Seconds> seen;
-  for (std::size_t rank = 0; rank < spell.size(); ++rank) {
-    if (spell[rank].flops > 0) seen.push_back(std::max(loads[rank] / spell[rank].flops, least));
-  }
-  const Seconds usual = median_of(seen);
-  if (usual <= Seconds{0}) return;
-
-  const double weight = costs_.empty() ? 1 : kWeightOfSpell;
-  costs_.resize(spell.size(), 1);
-  for (std::size_t rank = 0, next = 0; rank < spell.size(); ++rank) {
-    // One that had no block is given the benefit of the doubt, bit by bit.
-    const double cost = spell[rank].flops > 0 ? seen[next++] / usual : 1;
-    costs_[rank] = std::lerp(costs_[rank], cost, weight);
-  }
 }
 
 std::optional<Weights> PaceDealer::deal(std::span<const Effort> efforts, const Weights& present,
@@ -111,37 +108,46 @@ std::optional<Weights> PaceDealer::deal(std::span<const Effort> efforts, const W
   std::vector<Effort> spell(efforts.size());
   std::ranges::transform(efforts, reviewed_, spell.begin(), since);
   std::ranges::copy(efforts, reviewed_.begin());
-  learn_costs(spell);
-  if (costs_.empty()) return std::nullopt;
+  const std::vector<double> seen = costs_in(spell);
+  if (seen.empty()) return std::nullopt;
+  if (news_.on_review) news_.on_review(seen);
+  if (costs_.empty()) costs_ = seen;
 
-  std::vector<MemberCapacity> capacities;
+  std::vector<MemberCapacity> usual, lately;
   std::uint64_t rooms = 0;
   for (std::size_t rank = 0; rank < efforts.size(); ++rank) {
-    const BlockShare room = efforts[rank].room;
-    capacities.push_back({units_.whole * room.weight / room.total, costs_[rank]});
-    if (capacities.back().room == 0) return std::nullopt;
-    rooms += capacities.back().room;
+    const std::uint64_t room = units_.whole * efforts[rank].room.weight / efforts[rank].room.total;
+    if (room == 0) return std::nullopt;
+    rooms += room;
+    costs_[rank] = std::lerp(costs_[rank], seen[rank], kWeightOfSpell);
+    usual.push_back({room, costs_[rank]});
+    lately.push_back({room, seen[rank]});
   }
   if (rooms < units_.whole) return std::nullopt;
 
-  Weights weights = choose_weights(units_, capacities);
-  const double kept =
-      time_for_blocks(units_, capacities, weights) / time_for_blocks(units_, capacities, present);
+  Weights weights = choose_weights(units_, usual);
   const Effort& busiest = std::ranges::max(spell, {}, &Effort::time);
-  const Seconds lost = (1 - kept) * busiest.time;
-  lost_ = lost < kLeastGain * busiest.working ? Seconds{} : lost_ + lost;
+  const auto gain = [&](const std::vector<MemberCapacity>& capacities) {
+    return busiest.time * (1 - time_for_blocks(units_, capacities, weights) /
+                                   time_for_blocks(units_, capacities, present));
+  };
+  const bool is_better = gain(usual) >= kLeastGain * busiest.working;
+  lost_ = is_better ? std::max(lost_ + gain(lately), Seconds{}) : Seconds{};
 
-  const double sent = std::ranges::max(spell, {}, &Effort::bytes_sent).bytes_sent;
-  const double rate = std::max(sent / busiest.working.count(), kLeastLinkRate);
-  const Seconds move{bytes * share_moved(BlockMap(present), BlockMap(weights), units_.whole) /
-                     rate};
-  if (lost_ <= move) return std::nullopt;
+  // No link is slower than its traffic has been.
+  const Effort& sender = std::ranges::max(efforts, {}, &Effort::bytes_sent);
+  if (sender.bytes_sent == 0) return std::nullopt;
+  const double moved = bytes * share_moved(BlockMap(present), BlockMap(weights), units_.whole);
+  const Seconds move = sender.working * (moved / sender.bytes_sent);
+  if (move_factor_ * move >= std::min(lost_, kLongestMove)) return std::nullopt;
   lost_ = {};
+  last_move_ = move;
   return weights;
 }
 
-void PaceDealer::dealt(const Weights& weights) {
-  if (on_deal_) on_deal_(weights);
+void PaceDealer::dealt(const Weights& weights, Seconds took) {
+  if (took >= kLeastSpell) move_factor_ = took / std::max(last_move_, kLeastSpell / 2);
+  if (news_.on_deal) news_.on_deal(weights);
 }
 
 }  // namespace harrow

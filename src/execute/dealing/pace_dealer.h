@@ -7,7 +7,8 @@
 // others wait for its link. So no member counts as quicker than the links seem to be.
 //
 // Moving blocks takes time, and a slow spell may pass. So the gang moves them once it has lost as
-// much time to its present shares as the move will take.
+// much time to its present shares as the move will take, at the rate that the gang has been
+// sending.
 #pragma once
 
 #include <functional>
@@ -26,9 +27,13 @@ Bytes memory_for_dealing(const Program& program, BlockShare share);
 
 class PaceDealer : public Dealer {
  public:
+  struct News {
+    std::function<void(const Weights&)> on_deal;
+    std::function<void(const std::vector<double>& costs)> on_review;  // On rank 0.
+  };
+
   // The member begins with `share`, and may use `allowance` for a larger one.
-  PaceDealer(const Program& program, BlockShare share, Bytes allowance,
-             std::function<void(const Weights&)> on_deal);
+  PaceDealer(const Program& program, BlockShare share, Bytes allowance, News news);
   // For a member with `room`, in those units.
   PaceDealer(ShareUnits units, std::uint64_t room) : units_(units), room_(room) {}
 
@@ -36,18 +41,17 @@ class PaceDealer : public Dealer {
   bool wants_review(const Effort& own) override;
   std::optional<Weights> deal(std::span<const Effort> efforts, const Weights& present,
                               Bytes bytes) override;
-  void dealt(const Weights& weights) override;
+  void dealt(const Weights& weights, Seconds took) override;
 
  private:
-  // `spell` has what each member did since the last review.
-  void learn_costs(std::span<const Effort> spell);
-
   ShareUnits units_;
   std::uint64_t room_ = 0;
-  std::function<void(const Weights&)> on_deal_;
+  News news_;
   std::vector<Effort> reviewed_;
   std::vector<double> costs_;
-  Seconds lost_{};  // To the present shares.
+  Seconds lost_{};          // To the present shares.
+  Seconds last_move_{};     // As the gang's traffic suggested,
+  double move_factor_ = 1;  // and how many times as long it took.
 };
 
 }  // namespace harrow

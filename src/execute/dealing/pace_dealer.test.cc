@@ -29,12 +29,13 @@ struct ModelGang {
       effort.computing += Seconds{computing[rank]};
       effort.time += Seconds{times[rank]};
       effort.working += Seconds{all};
-      effort.bytes_sent += 200e6 * shares[rank];
+      effort.bytes_sent += bytes_per_exchange * shares[rank];
       effort.room = {room, kUnits.whole};
     }
     if (const auto dealt = dealer.deal(efforts, weights, bytes)) {
       weights = *dealt;
       ++deals;
+      dealer.dealt(weights, move_time);
       for (Rank rank = 0; rank < map.size(); ++rank)
         EXPECT_LE(BlockMap(weights).owned(rank, kUnits.whole).size(), room);
     }
@@ -50,6 +51,8 @@ struct ModelGang {
   std::vector<double> links = std::vector<double>(8);  // Their seconds for an equal share.
   std::uint64_t room = 40 * 64;
   Bytes bytes = 1 * GiB;
+  double bytes_per_exchange = 200e6;
+  Seconds move_time{};
   Weights weights = Weights(8, 1);
   std::vector<Effort> efforts{8};
   PaceDealer dealer{kUnits, room};
@@ -108,10 +111,40 @@ TEST(PaceDealer, DoesNotChaseNoise) {
 TEST(PaceDealer, MovesALargeTensorOnlyOnceAsMuchTimeHasBeenLost) {
   ModelGang gang;
   gang.slowness[3] = 2;
-  gang.bytes = 32 * GiB;
-  gang.after(5);
+  gang.bytes = 8 * GiB;
+  gang.after(2);
   EXPECT_EQ(gang.deals, 0);
   EXPECT_LT(gang.after(30), 2.4);
+}
+
+TEST(PaceDealer, MakesNoMoveThatWouldHoldTheJobUpOnSlowLinks) {
+  ModelGang gang;
+  gang.slowness[3] = 2;
+  gang.bytes_per_exchange = 2e6;
+  gang.after(500);
+  EXPECT_EQ(gang.deals, 0);
+}
+
+TEST(PaceDealer, DoesNotMakeUpForAMemberThatWasHeldUpOnce) {
+  ModelGang gang;
+  gang.bytes = 8 * GiB;
+  gang.after(5);
+  gang.slowness[3] = 2;
+  gang.exchange();
+  gang.slowness[3] = 1;
+  gang.after(50);
+  EXPECT_EQ(gang.deals, 0);
+}
+
+TEST(PaceDealer, LearnsThatItsMovesTakeFarLongerThanItsTrafficSuggests) {
+  ModelGang gang;
+  gang.move_time = Seconds{60};
+  for (Rank slow = 0; slow < 8; ++slow) {
+    gang.slowness.assign(8, 1);
+    gang.slowness[slow] = 2;
+    gang.after(3);
+  }
+  EXPECT_EQ(gang.deals, 1);
 }
 
 }  // namespace

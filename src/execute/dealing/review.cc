@@ -76,6 +76,7 @@ bool review_shares(Context& context) {
   broadcast(context, {std::as_writable_bytes(std::span(weights))});
   if (weights.front() == 0) return false;
 
+  const Clock::time_point start = Clock::now();
   const BlockMap before = std::exchange(context.block_map, BlockMap(weights));
   context.values.make_room_for(context.block_map.block_share(context.rank));
   for (const ValueId id : context.values.blocked_values()) {
@@ -83,7 +84,9 @@ bool review_shares(Context& context) {
     hang_detection::beat();
     context.supervisor.check_alive();
   }
-  dealer.dealt(weights);
+  // One that went ahead would wait for the movers in its next exchange, and seem slow.
+  or_across_gang(context, 0);
+  dealer.dealt(weights, Clock::now() - start);
   return true;
 }
 

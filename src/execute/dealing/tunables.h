@@ -20,7 +20,8 @@ inline constexpr double kLeastGain = 0.04;
 
 // If no member's load explains this share of a spell, the links are taken to need all of the spell.
 inline constexpr double kWaitingForLinks = 0.4;
-// A gang that has sent little may yet have this many bytes a second for a move.
-inline constexpr double kLeastLinkRate = 100e6;
+// A move completes no step and cannot be saved, and a job must do a step within 60 s. A slow member
+// that needs a longer one is left to the coordinator.
+inline constexpr Seconds kLongestMove{15};
 
 }  // namespace harrow::dealing

@@ -19,7 +19,7 @@ class RestlessDealer : public Dealer {
 
   BlockShare room() const override { return {room_, kWhole}; }
   bool wants_review(const Effort&) override { return random_() % 3 > 0; }
-  void dealt(const Weights& weights) override { on_deal_(weights); }
+  void dealt(const Weights& weights, Seconds) override { on_deal_(weights); }
 
   std::optional<Weights> deal(std::span<const Effort> efforts, const Weights&, Bytes) override {
     Weights weights;

@@ -87,6 +87,7 @@ struct JobShape {
   // Each gang of a run repeats its invariant steps, so more than this many would gain next to
   // nothing. 0 sets no limit.
   std::uint64_t gangs_per_run = 0;
+  bool has_chosen_size = false;  // The user has given a `gang_size`.
 
   // The fewest that it runs on, unless nodes are short.
   Rank usual_nodes() const { return std::max(min_nodes, nodes_to_resume); }

@@ -25,6 +25,7 @@ void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, 
       nodes / (admitted + kSharesPerArrival * (planners.size() - just_accepted));
   for (Applicant& job : jobs) {
     if (job.now - job.entry->accepted_at >= kLongestWaitForArrivals || job.recovering()) continue;
+    if (job.entry->shape.has_chosen_size) continue;
     const std::size_t most = aligned_up(std::max(share, job.need()), job.entry->shape);
     job.target = std::min(job.target, std::max(most, job.held()));
   }

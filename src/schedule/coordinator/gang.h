@@ -68,8 +68,10 @@ struct Gang {
   Weights weights;                  // With which it began.
   bool has_newest_votes = false;    // No member is of format 9, which votes otherwise.
   bool deals_itself = false;        // See execute/dealing/dealer.h.
-  Weights dealt;                    // Its latest, if it has,
+  Weights dealt;                    // Its latest, once rank 0 has said that it does,
   Weights dealt_at_capture;         // and those of the checkpoint that is coming in.
+  std::uint64_t reviews = 0;
+  std::vector<double> reviewed_costs;  // From the latest, until Speeds has taken them.
   Seconds formed_at{};
   Seconds asked_to_join_at{};
 

@@ -25,7 +25,10 @@ Seconds Growth::run_time() const {
 // Steps differ widely in length, so they count only where work does not: a search for eigenvalues
 // outlasts the work of its run.
 Seconds Growth::time_left(const Gang& gang) const {
-  if (!gang.has_task() || gang.step <= gang.first_step) return {};
+  // A first step that takes minutes has a pace too, once it is under way.
+  if (!gang.has_task() ||
+      (gang.step <= gang.first_step && gang.within_long_step <= gang.starting_point()))
+    return {};
   const JobShape& shape = job_.shape;
   const double share = static_cast<double>(slices_in(shape, gang.assignment.task)) / shape.slices;
   const double done = gang.headway().work, all = std::lerp(shape.invariant_work, 1, share);

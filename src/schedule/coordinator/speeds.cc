@@ -44,6 +44,15 @@ std::map<Rank, double> costs_in_spell(const Gang& gang, const Hosts& hosts) {
   return costs;
 }
 
+// These compare the members over the same operations. Reports that arrive in different spells do
+// not, where an operation outlasts a spell.
+std::map<Rank, double> take_reviewed_costs(Gang& gang) {
+  std::map<Rank, double> costs;
+  for (const double cost : std::exchange(gang.reviewed_costs, {}))
+    costs.emplace(costs.size(), cost);
+  return costs;
+}
+
 double sound_cost(const std::map<Rank, double>& costs) {
   std::vector<double> sorted;
   for (const auto& [rank, cost] : costs) sorted.push_back(cost);
@@ -56,7 +65,8 @@ double sound_cost(const std::map<Rank, double>& costs) {
 void Speeds::measure(Gang& gang, Seconds now) {
   if (gang.size() == 1 || now - gang.spell_began < kSpell) return;
   const Hosts hosts = hosts_in_spell(gang);
-  const std::map<Rank, double> costs = costs_in_spell(gang, hosts);
+  const std::map<Rank, double> costs =
+      gang.dealt.empty() ? costs_in_spell(gang, hosts) : take_reviewed_costs(gang);
   if (costs.size() < 2 || 2 * costs.size() < gang.size()) return;
 
   const double sound = sound_cost(costs);

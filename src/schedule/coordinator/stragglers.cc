@@ -29,7 +29,7 @@ bool is_bound_by_links(const Gang& gang) {
          std::ranges::all_of(gang.members, mostly_waits);
 }
 
-// A gang that has dealt its own blocks has done so by finer measurements than the coordinator's.
+// A gang that deals its own blocks relieves a slow member by itself.
 // Other weights on the same nodes gain only what lies beyond its members' rooms.
 double time_as_it_is(const Rooms& rooms, const std::vector<MemberCapacity>& capacities,
                      const Gang& gang) {
