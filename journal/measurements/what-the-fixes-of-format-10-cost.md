@@ -11,7 +11,7 @@
 | 5 | `37f04efe` | 1,787 | 2,661 | 0.5 |
 | 6 | `af30a61f` | 1,947 | 2,500 | 0.4 |
 
-Other tenants took the host's cores during the first three runs, so the ratio of the medians, 1.84, means nothing. Under like conditions the fixes are between 4% slower and 9% faster, with one run on one side of each comparison. So no cost shows, and one of a few percent is not ruled out. The other nights were not timed.
+Other tenants took the host's cores during the first three runs, so the ratio of the medians, 1.84, means nothing. Under like conditions the fixes are between 4% slower and 9% faster, with one run on one side of each comparison. So no cost shows, and one of a few percent is not ruled out. The symmetric night and the small standard one [were timed with all the fixes](the-nights-after-the-speed-work.md#before-the-speed-work), and show no cost either.
 
 Each bug's entry has its own cost. The chief ones are not in speed:
 
