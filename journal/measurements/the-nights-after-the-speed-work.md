@@ -17,3 +17,13 @@ The ranges overlap almost wholly, so neither ratio shows a gain, and no cost sho
 ## After it
 
 There are no figures yet, so it is not shown that these nights are no slower.
+
+## One job that asks for more nodes
+
+The plain night's `lattice-03` now asks for 32 nodes, where it asked for 15. It was timed alone, with `night --plain --job lattice-03 --nodes 64 --at-once`, on four cores of a machine that had other work. All six answers were right.
+
+| | `37f04efe` | `24125811` |
+|---|---|---|
+| seconds, in the order of the runs | 16.1, 18.2, 16.8 | 15.0, 16.7, 12.4 |
+
+So the job is no slower by itself. This does not show what its nodes cost the other jobs of a night.
