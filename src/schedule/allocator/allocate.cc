@@ -192,12 +192,15 @@ Loans allocate(const Queue& queue, const Loans& before, const Nodes& listed, con
     if (job.urgent()) urgent.insert(job.id);
   }
 
+  // A job's own planner is as good a node as any.
+  const Planners still_planning =
+      count_arrivals(jobs, before, planners) > 0 ? planners : Planners{};
   // Each preemption changes the order, and leaves fewer jobs running.
   std::optional<NodePool> pool;
   do {
     sort_by_priority(jobs, capacity);
     hold_back_for_disks(jobs, capacity.nodes(), disk_used);
-    pool.emplace(jobs, capacity, allocator, planners);
+    pool.emplace(jobs, capacity, allocator, still_planning);
   } while (!admit(jobs, capacity, *pool));
   share_out(jobs, capacity);
   leave_room_for_arrivals(jobs, before, capacity.live(), planners);

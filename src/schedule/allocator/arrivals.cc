@@ -13,16 +13,21 @@ std::size_t aligned_up(std::size_t size, const JobShape& shape) {
 
 }  // namespace
 
-void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, std::size_t nodes,
-                             const Planners& planners) {
+std::size_t count_arrivals(const std::vector<Applicant>& jobs, const Loans& before,
+                           const Planners& planners) {
   // A job shows in the ledger a moment before its planner is known to be free.
   const std::size_t just_accepted =
       std::ranges::count_if(jobs, [&](const Applicant& job) { return !before.contains(*job.id); });
-  if (planners.size() <= just_accepted) return;
+  return planners.size() - std::min(planners.size(), just_accepted);
+}
+
+void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, std::size_t nodes,
+                             const Planners& planners) {
+  const std::size_t arrivals = count_arrivals(jobs, before, planners);
+  if (arrivals == 0) return;
   const std::size_t admitted =
       std::ranges::count_if(jobs, [](const Applicant& job) { return job.target > 0; });
-  const std::size_t share =
-      nodes / (admitted + kSharesPerArrival * (planners.size() - just_accepted));
+  const std::size_t share = nodes / (admitted + kSharesPerArrival * arrivals);
   for (Applicant& job : jobs) {
     if (job.now - job.entry->accepted_at >= kLongestWaitForArrivals || job.recovering()) continue;
     if (job.entry->shape.has_chosen_size) continue;

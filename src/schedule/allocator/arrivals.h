@@ -17,6 +17,10 @@ inline constexpr Seconds kLongestWaitForArrivals{45};
 // itself a regrouping, while too many also keep another job waiting for that.
 inline constexpr std::size_t kSharesPerArrival = 2;
 
+// The submissions that are still being planned.
+std::size_t count_arrivals(const std::vector<Applicant>& jobs, const Loans& before,
+                           const Planners& planners);
+
 // Lowers the targets of new jobs, but never below what they need or hold. A job whose user has
 // chosen the size of its gang gets that, if so many are free.
 void leave_room_for_arrivals(std::vector<Applicant>& jobs, const Loans& before, std::size_t nodes,
