@@ -27,10 +27,16 @@ def test_a_real_norm_is_halved_by_its_mirror_despite(recipe):
     assert plan.flops < 0.65 * plan_of(recipe, verify=True, symmetry=False).flops
 
 
-def test_the_first_and_last_rows_of_a_mirrored_strip_need_no_exchange():
-    plan = plan_of(
-        Recipe("strip", Lattice("square", 15, 20, (2,)), plain=True, real=True), verify=True
-    )
-    half_of_mid_row = 4**16 * 8 / 2
+def real_strip(width, length):
+    return Recipe("strip", Lattice("square", width, length, (2,)), plain=True, real=True)
+
+
+def test_a_cluster_that_just_holds_the_plain_sweep_gets_the_mirror():
+    cluster = {"nodes": 6, "threads": 1, "memory": "256MiB", "network_rate": 5e7}
+    assert plan_of(real_strip(13, 20), **cluster, planning_seconds=0.2).symmetry == "Z1"
+
+
+def test_a_roomy_cluster_gets_an_order_that_still_fits_once_it_has_shrunk():
+    plan = plan_of(real_strip(15, 24), nodes=24)
     assert plan.symmetry == "Z1"
-    assert plan.bytes_sent < 13.2 * half_of_mid_row  # Row by row it is 14.6.
+    assert plan.min_nodes <= 6  # With cheaper first and last rows it is 8.

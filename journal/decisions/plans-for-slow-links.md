@@ -1,6 +1,6 @@
 # Plans for slow links
 
-**Most real norms and plain circuits now send 20 to 50% less. Other lattices were already within about a tenth of the least that this engine can send.**
+**Real norms that had lost their mirror, and plain circuits, now send 20 to 50% less. Other lattices were already within about a tenth of the least that this engine can send.**
 
 ## The problem
 
@@ -27,11 +27,8 @@ So the gaps were elsewhere:
 
 | change | job | GB before | after | TFlop before | after |
 |---|---|---|---|---|---|
-| **A sweep for sectors is also offered before its repairs.** They made a branch at a corner, which a stem takes piece by piece, at up to 64 times the width. | real 13 x 40, D = 2 | 54 | 30 | 3.2 | 1.8 |
+| **A sweep for sectors is also offered before its repairs.** They made a branch at a corner, which a stem takes piece by piece, at up to 64 times the width. | real 13 x 40, D = 2 | 54 | 26 | 3.2 | 1.8 |
 | **A ket takes in 127 matrices, not 16,** which was the limit of the real form. The others had become steps on the whole tensor. | real 7 x 12, D = 4 | 243 | 118 | 24.6 | 12.8 |
-| **Corners** (`src/plan/sectors/ends.h`). Four rows are swept sideways, up to a corner that fits a tile. | real 15 x 24, D = 2 | 317 | 257 | 18.8 | 15.8 |
-| | real 15 x 20, two sites open | 238 | 172 | 15.0 | 12.5 |
-| | real 13 x 60 | 47 | 46 | 2.8 | 2.7 |
 | **Fusion spares a few qubits** (`src/plan/order/fusion.h`) | 5 x 6, 120 cycles | 266 | 160 | 18.0 | 18.9 |
 | | 4 x 7, 60 cycles | 28.6 | 22.4 | 1.9 | 1.9 |
 | | not of the night: 3 x 9 | 17.7 | 14.3 | 1.4 | 1.4 |
@@ -39,10 +36,9 @@ So the gaps were elsewhere:
 | | 6 x 6, on nodes of 64 GiB and 16 threads | 8,778 | 5,948 | 599 | 623 |
 
 Lattices are counted on their fewest nodes, which differ between the columns, and without the padding that is not sent. Circuits are means over three seeds and three sizes of gang; one seed varies by 15%.
-In all, one run of each job went from about 558 to 519 GB, and from 2,910 to 2,544 GB in the large night.
+In all, one run of each job went from about 558 to 520 GB, and from 2,910 to 2,650 GB in the large night.
 
-Corners help on one core too. A checked real strip of 13 x 17 computed for 39 s in place of 47, and a cylinder of 12 x 14 for 38 in place of 44, side by side on a busy host.
-Their search takes a few tenths of a second, so only jobs of half a minute get it. Sweeps without the mirror are no longer drawn where they cannot be used, which saves about as much.
+Sweeps without the mirror are no longer drawn where they cannot be used, which saves a few tenths of a second.
 
 Sparing is used only where sending an element takes as long as 300 multiply-adds. On 512 nodes of 64 MiB on one host, 18 circuits sent 3% less with it, and were predicted to take 3% longer: five or six qubits of 25 must be spared there, which leaves short stretches.
 
@@ -59,6 +55,19 @@ A busy cluster's layout had not seen this, since its share of the cores was mode
 | The corners' search, row by row, for dense ends too | Within 1% over twelve lattices and three seeds. Not committed. |
 | "Choose a stem's stretches by light cones, in a beam" | A beam of 32 found 20 stretches for 21, or just as many. We had blamed the greedy layout, but it was near the best for the steps that it was given. Cones without the beam saved about 3% of the bytes. Reverted. |
 | Corners from random numbers of rows, with a steep penalty on large operands | One job in three found them. Annealing needs a gentle slope and a strict test afterwards, and only one number of rows gains much. |
+
+## Corners were built, and reverted
+
+28fc25db swept four rows at each end of a stem in sectors sideways, up to a corner that fits a tile. With it the large night sent 2,544 GB, or 4% less, and the smaller one 519.
+
+| job | GB without | with | TFlop without | with | fewest of 96 nodes, without | with |
+|---|---|---|---|---|---|---|
+| real 15 x 24, D = 2 | 317 | 257 | 18.8 | 15.8 | 7 | 8 |
+| real 15 x 20, two sites open | 217 | 172 | 14.7 | 12.5 | 7 | 8 |
+| real 13 x 60 | 49 | 46 | 2.8 | 2.7 | 4 | 4 |
+
+They helped on one core too. A checked real strip of 13 x 17 computed for 39 s in place of 47, and a cylinder of 12 x 14 for 38 in place of 44.
+But they need more nodes, which [cost a shrunken job its work and a tight cluster its mirror](../bugs/10-corners-needed-more-nodes.md). To come back, they must be laid out on as few nodes as the plain sweep, and a plan's path must say that it has them.
 
 ## Not built: exchanging at the edges
 

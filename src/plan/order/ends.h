@@ -22,9 +22,4 @@ namespace harrow::order {
 // Leaves the tree as it is unless it is long. It must not be sliced.
 void reorder_ends(Tree& tree, Random& random, Effort& effort);
 
-// Tries each number of rows at each end, until no order for them is nearly as good. That takes
-// longer, but where operands are limited (Scoring::with_only_tiles()) only one number gains much.
-// Each order is annealed for so many iterations.
-void reorder_ends_row_by_row(Tree& tree, std::size_t iterations, Random& random, Effort& effort);
-
 }  // namespace harrow::order

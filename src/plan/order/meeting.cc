@@ -10,8 +10,14 @@
 namespace harrow::order {
 namespace {
 
+StepSizes sizes_of(const Tree& tree, TensorId step) {
+  const auto elements = [&](TensorId node) { return tree.nodes()[node].figures.elements; };
+  const auto [left, right] = tree.nodes()[step].children;
+  return {elements(left), elements(right), elements(step)};
+}
+
 double elements_held(const Tree& tree, TensorId step) {
-  return tree.scoring().step_elements(tree.sizes_of(step));
+  return tree.scoring().step_elements(sizes_of(tree, step));
 }
 
 TensorId heaviest_step(const Tree& tree) {
@@ -36,7 +42,7 @@ Score score_after(Tree& tree, const Tree::Rotation& rotation) {
 // Of those at the step that holds the most, the one that most improves the score.
 std::optional<Tree::Rotation> best_rotation(Tree& tree) {
   const TensorId heaviest = heaviest_step(tree);
-  if (tree.sizes_of(heaviest).operand() <= kFusedOperand) return std::nullopt;
+  if (sizes_of(tree, heaviest).operand() <= kFusedOperand) return std::nullopt;
 
   std::optional<Tree::Rotation> best;
   Score least = score_of(tree);

@@ -51,18 +51,6 @@ Scoring Scoring::wary_of_large_operands() const {
   return wary;
 }
 
-Scoring Scoring::with_only_tiles() const {
-  Scoring limited = *this;
-  limited.only_tiles_ = true;
-  return limited;
-}
-
-double Scoring::beyond_tile(const StepSizes& sizes) {
-  const double operand = sizes.operand(), terms = std::exp2(sizes.summed);
-  return std::max(
-      {1.0, operand / kLargeOperand, terms / kMostTileExtent, operand / terms / kMostTileExtent});
-}
-
 double Scoring::step_elements(const StepSizes& sizes) const {
   const auto [operand, running] = std::minmax(sizes.left, sizes.right);
   if (operand > replicated_) return operand + running + sizes.result;

@@ -73,9 +73,8 @@ class Scoring {
   double step_work(double multiply_adds, const StepSizes& sizes) const {
     const double elements = sizes.elements();
     if (objective_ == Objective::kFlops) return multiply_adds + kTieBreakElement * elements;
-    const double work = multiply_add_weight_ * multiply_adds +
-                        element_weight_ * moving(sizes) * elements + kStepOverhead;
-    return only_tiles_ ? work * beyond_tile(sizes) : work;
+    return multiply_add_weight_ * multiply_adds + element_weight_ * moving(sizes) * elements +
+           kStepOverhead;
   }
 
   // In multiply-adds too: what sending takes when the step's tensors are spread over a large gang.
@@ -92,13 +91,6 @@ class Scoring {
   // The same scores, but annealing then keeps away from large operands. They need more memory and
   // more traffic than the estimate shows.
   Scoring wary_of_large_operands() const;
-
-  // For a plan in sectors, each of whose operands must fit a tile.
-  // Another step's work counts for more, so that annealing can find its way from there.
-  Scoring with_only_tiles() const;
-  bool allows(const StepSizes& sizes) const {
-    return !only_tiles_ || beyond_tile(sizes) < kNearlyOne;
-  }
 
   // What annealing multiplies the step's work by.
   double aversion(const StepSizes& sizes) const {
@@ -169,9 +161,6 @@ class Scoring {
     return kFusedElement + kPassElement * std::clamp(sizes.summed / kSummedPerPass, share, 1.0);
   }
 
-  // How many times too many elements, terms or columns the operand has, or else 1.
-  static double beyond_tile(const StepSizes& sizes);
-
   double run_seconds(const Totals& totals) const;
   double seconds_on(double nodes, double work) const;
 
@@ -195,7 +184,6 @@ class Scoring {
   double cluster_width_;
   double node_elements_;
   double most_aversion_ = 1;
-  bool only_tiles_ = false;
   double replicated_;     // Elements of the largest replicated operand.
   double panel_traffic_;  // Elements sent for each multiply-add, in square panels that large.
 };

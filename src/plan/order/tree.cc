@@ -101,13 +101,6 @@ void Tree::rotate(const Rotation& rotation) {
   nodes_[rotation.parent].figures = rotation.new_parent;
 }
 
-StepSizes Tree::sizes_of(TensorId step) const {
-  const auto [left, right] = nodes_[step].children;
-  const Figures& made = nodes_[step].figures;
-  return {nodes_[left].figures.elements, nodes_[right].figures.elements, made.elements,
-          made.summed};
-}
-
 Tensors Tree::steps_bottom_up() const {
   Tensors steps;
   steps.reserve(graph_->size());
@@ -127,7 +120,8 @@ double Tree::peak_elements(const Tensors& steps) const {
   for (const Node& node : nodes_) peaks.push_back(node.figures.elements);
   for (TensorId step : steps) {
     const auto [left, right] = nodes_[step].children;
-    const StepSizes sizes = sizes_of(step);
+    const StepSizes sizes{nodes_[left].figures.elements, nodes_[right].figures.elements,
+                          nodes_[step].figures.elements};
     const double operands = std::min(std::max(peaks[left], sizes.left + peaks[right]),
                                      std::max(peaks[right], sizes.right + peaks[left]));
     peaks[step] = std::max(operands, scoring_->step_elements(sizes));

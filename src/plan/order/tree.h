@@ -69,7 +69,6 @@ class Tree {
   // be the topmost.
   void replace_steps(const Tensors& steps, Tensors operands, const SsaPath& path);
 
-  StepSizes sizes_of(TensorId step) const;
   Totals totals() const;
 
   SsaPath path() const;

@@ -100,8 +100,6 @@ inline constexpr double kMostEndLookAhead = 6;
 inline constexpr std::size_t kEndAttempts = 8, kEndIterations = 32;
 // A larger hill, as in a deep circuit, would take too long for what it gains.
 inline constexpr std::size_t kMostEndTensors = 160;
-// Row by row, the look-ahead grows by this ratio, until the tree would be so many times dearer.
-inline constexpr double kHillGrowth = 1.25, kTooDeepEnd = 2;
 // Other ends make one more candidate to anneal and lay out, so they must save this ratio of work.
 inline constexpr double kEndGain = 1.015;
 // Their search takes about so long, and is likely to save so many typical steps. Each further one

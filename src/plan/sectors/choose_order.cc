@@ -1,6 +1,5 @@
 #include "plan/sectors/choose_order.h"
 
-#include "plan/sectors/ends.h"
 #include "plan/sectors/tunables.h"
 
 namespace harrow::sectors {
@@ -46,8 +45,6 @@ std::optional<Schedule> choose_order(const Network& network, const SsaPath& dens
   while (is_norm && options.environments.empty() && best && best->slicing.empty() &&
          !is_mirrored() && best->work() > kWorkToSeekMirror && sweeps_of_sites < kMostSweepsOfSites)
     sweep_sites();
-  if (best && best->slicing.empty() && !best->sweeps_back && best->work() > kWorkToReorderEnds)
-    offer(with_cheaper_ends(network, *best, options, deadline));
   return best;
 }
 

@@ -1,8 +1,7 @@
 // Which order a plan in sectors follows.
 //
 // It tries the dense search's own, and one sweep (orders.h). If the tensors of the better are even
-// along its whole stem, no front has gone wrong, and a short job looks no further. A long job then
-// looks for cheaper ends (ends.h).
+// along its whole stem, no front has gone wrong, and a short job looks no further.
 #pragma once
 
 #include "plan/sectors/schedule.h"

@@ -89,7 +89,7 @@ std::vector<TreeId> leaves_of(const ModeTree& tree, TreeId top) {
 }
 
 std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, double most,
-                                  double most_work, std::span<const std::uint32_t> conjugates) {
+                                  std::span<const std::uint32_t> conjugates) {
   const auto parts_conjugates = [&](TreeId id) {
     if (conjugates.empty() || tree[id].leaves > kMostLeavesOfOperand) return false;
     const std::vector<TreeId> leaves = leaves_of(tree, children(tree, id).first);
@@ -108,8 +108,9 @@ std::vector<TreeId> sites_in_turn(const ModeTree& tree, std::size_t modes, doubl
       const TreeId id = left.back();
       left.pop_back();
       const TreeNode& node = tree[id];
-      if (node.is_leaf() || (node.elements <= most && node.multiply_adds <= most_work &&
-                             node.leaves <= kMostLeavesOfOperand)) {
+      if (node.is_leaf() ||
+          (node.elements <= most && node.multiply_adds <= kWorkPerOperandElement * most &&
+           node.leaves <= kMostLeavesOfOperand)) {
         sites.push_back(id);
       } else {
         left.insert(left.end(), {children(tree, id).first, children(tree, id).second});

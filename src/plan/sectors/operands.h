@@ -10,11 +10,10 @@
 
 namespace harrow::sectors {
 
-// Subtrees of up to `most` elements and `most_work` multiply-adds, or leaves. The first
+// Subtrees of up to `most` elements, or leaves. The first
 // is as small as it can be without parting two `conjugates`.
 std::vector<layout::TreeId> sites_in_turn(const layout::ModeTree& tree, std::size_t modes,
-                                          double most, double most_work,
-                                          std::span<const std::uint32_t> conjugates);
+                                          double most, std::span<const std::uint32_t> conjugates);
 
 std::vector<layout::TreeId> leaves_of(const layout::ModeTree& tree, layout::TreeId top);
 

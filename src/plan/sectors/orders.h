@@ -9,8 +9,7 @@ namespace harrow {
 
 struct SectorOrder {
   SsaPath path;
-  bool by_sites = false;     // Of a norm: each ket is meant to be absorbed with its bra.
-  bool has_corners = false;  // Its branches are meant to be operands: see ends.h.
+  bool by_sites = false;  // Of a norm: each ket is meant to be absorbed with its bra.
 };
 
 struct SectorSweep {

@@ -50,9 +50,7 @@ std::optional<Schedule> make_schedule(const Network& network, const SectorOrder&
   // A site is as large as a ket with its bra may be, or else only as an operand.
   for (const double site :
        std::set{std::max(kOperandElements, leaf * leaf / 4), kOperandElements}) {
-    const double work = site * (order.has_corners ? kWorkPerCornerElement : kWorkPerOperandElement);
-    const std::vector sites =
-        sites_in_turn(problem.tree, problem.table.size(), site, work, conjugates);
+    const std::vector sites = sites_in_turn(problem.tree, problem.table.size(), site, conjugates);
     for (const double most : {kOperandElements, std::min(leaf, kOperandElements),
                               std::min<double>(leaf, kMostTileExtent)}) {
       if (most < std::min(leaf, kOperandElements) && best)

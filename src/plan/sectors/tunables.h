@@ -43,12 +43,6 @@ inline constexpr double kOperandElements = 1 << 16, kOperandPeak = 1 << 18,
 inline constexpr std::uint32_t kMostLeavesOfOperand = 256;
 // So a ket and its bra can each take in this many matrices. Any others are steps of the stem.
 inline constexpr std::size_t kMostMatricesOfKet = kMostLeavesOfOperand / 2 - 1;
-// A job of this much work, or half a minute of a core, looks for cheaper ends. Their corners are
-// operands that may take more work.
-inline constexpr double kWorkToReorderEnds = 1e11, kWorkPerCornerElement = 1024;
-// They are annealed for one iteration for each so much work, within these bounds.
-inline constexpr double kWorkPerEndIteration = 1e10, kLeastEndIterations = 64,
-                        kMostEndIterations = 128;
 // The greedy order chooses among so many sites, and must beat the tree's own by this factor.
 inline constexpr std::size_t kSitesInView = 128;
 inline constexpr double kClearlyCheaper = 1.05;
