@@ -303,23 +303,60 @@ PreparedJob plan_unproved(Network network, LeafFile& leaf_file, const Submission
   return Forms(std::move(network), leaf_file, submission, planning).first_that_fits(kRanking);
 }
 
+// The usual ranking of a norm, without the forms that cannot beat its proof.
+class Rival {
+ public:
+  Rival(const ProvableNorm& norm, const Network& network, const LeafFile& given,
+        const Submission& submission, const Planning& planning)
+      : scratch_(given.path.parent_path()), leaves_(scratch_.path() / "rival", given.identity) {
+    duplicate_file(given.path, leaves_.path);
+    Planning choosy = planning;
+    choosy.search = [&](const Network& form, const PlanRequest& request) {
+      if (norm.may_lose_to(form)) return planning.search(form, request);
+      has_skipped_forms_ = true;
+      throw TooLarge("this form cannot beat the proof");  // Nor can the last resorts.
+    };
+    try {
+      job_ = plan_unproved(network, leaves_, submission, choosy);
+    } catch (const Refused&) {
+      return;  // The proof may still fit.
+    }
+    work_to_beat_ = ProvableNorm::work_to_beat(job_->plan);
+    encoded_ = encode_plan(std::exchange(job_->plan, {}));
+  }
+
+  Seconds work_to_beat() const { return work_to_beat_; }
+
+  // Replaces `leaf_file`. It gives no job unless the whole ranking would have given the same.
+  std::optional<PreparedJob> take(LeafFile& leaf_file) {
+    if (!job_ || has_skipped_forms_) return std::nullopt;
+    leaf_file.replace_with(leaves_);
+    job_->plan = decode_plan(encoded_);
+    return std::move(job_);
+  }
+
+ private:
+  const TemporaryFolder scratch_;
+  LeafFile leaves_;  // In there.
+  std::optional<PreparedJob> job_;
+  std::string encoded_;  // Its plan, which leaves the memory to the proof.
+  Seconds work_to_beat_ = Seconds::max();
+  bool has_skipped_forms_ = false;
+};
+
 }  // namespace
 
 // A proof is sought before the ranking, since a joined diagonal would hide a bond's two ends.
 PreparedJob plan_best_form(Network network, LeafFile& leaf_file, const Submission& submission,
                            const Planning& planning) {
-  std::optional<ProvableNorm> norm = ProvableNorm::find(network, leaf_file, submission, planning);
-  if (norm && !norm->has_rival()) {
-    if (auto proved = norm->plan(leaf_file)) return std::move(*proved);
-    norm.reset();
+  if (const auto norm = ProvableNorm::find(network, leaf_file, submission, planning)) {
+    std::optional<Rival> rival;
+    if (norm->has_rival()) rival.emplace(*norm, network, leaf_file, submission, planning);
+    auto job = norm->plan(leaf_file, rival ? rival->work_to_beat() : Seconds::max());
+    if (!job && rival) job = rival->take(leaf_file);
+    if (job) return std::move(*job);
   }
-  PreparedJob rival = plan_unproved(std::move(network), leaf_file, submission, planning);
-  if (!norm) return rival;
-  const Seconds most_work = ProvableNorm::work_to_beat(rival.plan);
-  const std::string encoded = encode_plan(std::exchange(rival.plan, {}));
-  if (auto proved = norm->plan(leaf_file, most_work)) return std::move(*proved);
-  rival.plan = decode_plan(encoded);
-  return rival;
+  return plan_unproved(std::move(network), leaf_file, submission, planning);
 }
 
 }  // namespace harrow

@@ -73,18 +73,22 @@ struct Candidate {
   double flops = 0;
 };
 
-// None if a run in this form does not fit, or is too short to pay for a proof.
-std::optional<Candidate> weigh(TrueNorm norm, const Submission& submission,
-                               const Planning& planning) {
-  if (!fits(norm, memory_of_proof(planning))) return std::nullopt;
-  PlanOptions options = plan_options(submission.plan, norm.network);
+RoughPlan plan_roughly(const Network& form, const Submission& submission,
+                       const Planning& planning) {
+  PlanOptions options = plan_options(submission.plan, form);
   options.share = planning.share;
   options.search_memory = planning.memory;
   options.may_use_parts = false;
   const ClusterProfile profile = planning.profile_for(1);
-  const RoughPlan rough = planning.recall_rough
-                              ? planning.recall_rough(norm.network, profile, options)
-                              : rough_plan(norm.network, profile, options, planning.stop);
+  return planning.recall_rough ? planning.recall_rough(form, profile, options)
+                               : rough_plan(form, profile, options, planning.stop);
+}
+
+// None if a run in this form does not fit, or is too short to pay for a proof.
+std::optional<Candidate> weigh(TrueNorm norm, const Submission& submission,
+                               const Planning& planning) {
+  if (!fits(norm, memory_of_proof(planning))) return std::nullopt;
+  const RoughPlan rough = plan_roughly(norm.network, submission, planning);
   double elements = 0;
   for (const Indices& axes : norm.network.inputs) elements += count_elements(norm.network, axes);
   if (rough.excess > 0 || rough.flops < least_flops(norm) ||
@@ -170,8 +174,11 @@ std::optional<ProvableNorm> ProvableNorm::find(const Network& network, const Lea
     return std::nullopt;
 
   ProvableNorm found(std::move(best->norm), leaf_file.path.parent_path(), submission, planning);
-  found.has_rival_ = !is_eager() && (symmetry || has_large_bonds(found.norm_.graph) ||
-                                     may_have_shortcut(network, leaf_file, submission));
+  // A rough plan knows nothing of sectors or of the mirror.
+  const bool may_lose_to_sectors = symmetry || has_large_bonds(found.norm_.graph);
+  found.has_rival_ =
+      !is_eager() && (may_lose_to_sectors || may_have_shortcut(network, leaf_file, submission));
+  if (!may_lose_to_sectors) found.most_time_of_rival_ = kMostRoughTimeOfRival * best->time;
   if (!is_real(network.element)) {
     found.complex_result_ = found.norm_.source.has_imaginary_part ? ComplexResult::kBothParts
                                                                   : ComplexResult::kRealPart;
@@ -202,6 +209,12 @@ bool ProvableNorm::write_leaves(const Network& given, const LeafFile& given_file
       });
   writer.finish();
   return is_written;
+}
+
+bool ProvableNorm::may_lose_to(const Network& form) const {
+  if (!most_time_of_rival_) return true;
+  const RoughPlan rough = plan_roughly(form, submission_, planning_);
+  return rough.excess == 0 && rough.time <= *most_time_of_rival_;
 }
 
 Seconds ProvableNorm::work_to_beat(const Plan& rival) {

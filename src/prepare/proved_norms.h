@@ -18,6 +18,9 @@ class ProvableNorm {
   // this.
   bool has_rival() const { return has_rival_; }
 
+  // Whether that form of the rival deserves a search, which is the longer the worse it fits.
+  bool may_lose_to(const Network& form) const;
+
   // The most that a proved run may be predicted to take, if it is to be faster than the rival.
   static Seconds work_to_beat(const Plan& rival);
 
@@ -42,6 +45,7 @@ class ProvableNorm {
   LeafFile leaves_;  // In there.
   ComplexResult complex_result_ = ComplexResult::kNone;
   bool has_rival_ = false;
+  std::optional<Seconds> most_time_of_rival_;  // By a rough plan. None if that cannot tell.
 };
 
 // The proof of `old` for `fresh`, another layout of the same steps, and for any run that has had

@@ -76,6 +76,8 @@ inline constexpr Seconds kMostTimeToProveAgain =
 // How much longer than predicted they take: a run with its audits and its proof, and a run with its
 // check, which takes more care with a state whose weights decay.
 inline constexpr double kWorkOfProvedRun = 1.2, kWorkOfCheckedRuns = 1.25;
+// A proof's rival is not searched if its rough plan takes so many times as long as the proof's.
+inline constexpr double kMostRoughTimeOfRival = 2;
 // Of the work, by taking in the sites one by one. Beyond it, two runs of the mirror may be cheaper.
 inline constexpr double kMostGrowthByFlattening = 1.3;
 inline constexpr double kMarginOfProof = 1.25;  // For the error of the value's estimate.
