@@ -19,6 +19,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Searches that found nothing](decisions/needless-searches.md) | A faster beam, and bounds in place of searches whose results were thrown away. |
 | [Planning for less time](decisions/planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
 | [The ends of a sweep](decisions/sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
+| [Plans for slow links](decisions/plans-for-slow-links.md) | Mirrors keep a good order, and fusion spares the qubits that tell members apart. Dense lattices were already near their least bytes. |
 | [Diagonal gates](decisions/diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
 | [Fusing diagonal gates](decisions/fusing-diagonals.md) | Each step takes a few qubits through as many gates as their partners allow. |
 | [Fewer passes, and longer turns](decisions/fewer-passes.md) | Phases end where passes do. Within a host, members compute first and exchange afterwards. Larger tiles gained nothing. |
@@ -49,6 +50,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Cheaper exchanges](decisions/cheaper-exchanges.md) | Links keep sending across a place for a checkpoint, and gangs get sizes at which they send less. No cheaper byte was found. |
 | [Copying once](decisions/copying-once.md) | Within a host, the receiver reads straight from the sender's memory, so a stale member can harm nobody. |
 | [Fewer bits](decisions/fewer-bits.md) | Where links bound a job that is checked in doubles, exchanges send 48 bits a number, with subtractive dither. |
+| [Checks on slow links](decisions/checks-on-slow-links.md) | Sectors and the mirror send 48 bits too. Fewer bits for the check would open a hole, and fewer for the answer gain too little. |
 | **[The distributed multiply](decisions/distributed-multiply.md)** | SUMMA with one panel streamed and the inner extent split, which sends 1.09 times COSMA's bytes. |
 | [Idle cores](decisions/idle-cores.md) | On a crowded host, computing threads move themselves to shorter queues. Binding them lost. |
 | [One kernel for four element types](decisions/one-kernel.md) | Rows of one cache line, and lanes changed by transposing. Real and single runs are 2 to 5 times as fast; complex doubles are no faster. |
@@ -149,6 +151,9 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [One verdict on health](decisions/one-verdict.md) | The allocator judges from all reports, and writes its verdict into the node's record. |
 | [A wide job that was passed](decisions/passing.md) | A start out of turn is taken back after two minutes, so no prediction can starve a job. |
 | [Uneven shares](decisions/uneven-shares.md) | Give each member blocks in proportion to its memory and speed, and run the last ranges twice. |
+| [Dealing while running](decisions/dealing-while-running.md) | Every exchange waited for the same slow machine. A gang now moves blocks between two operations, with no checkpoint. |
+| [The start of a night](decisions/the-start-of-a-night.md) | Planning was not slow: the first job took every node. A new job now leaves room for those still being planned. |
+| [Jobs that end together](decisions/ending-together.md) | Who gets idle nodes, when a gang grows, and cheaper regroupings. |
 | [Control on 1,000 nodes](decisions/control-at-scale.md) | Members relay a job's inputs, and a large cluster begins only so many submissions at once. |
 | [A cheap control plane](decisions/cheap-control-plane.md) | gRPC to etcd, with renewals on a stream. It takes 4.7% of the night, and the aim of 4% with the nodes' threads was missed. |
 | [Tiny jobs, full queues and crowds](decisions/instant-jobs.md) | The node that receives a tiny job contracts it. Clients wait for room, and pollers share reads. |
@@ -199,8 +204,11 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Sanitizers and fuzzing](decisions/sanitizers-and-fuzzing.md) | A parser pays for memory before it takes it; a hostile upload had taken 306 MiB. |
 | [References for workloads](decisions/workload-references.md) | Answers are known by construction: isometries, Clifford gates and Kronecker products. |
 | [A physical night](decisions/physical-night.md) | Real states repeat a stored cell, so a numpy sweep of a few dozen rows gives their values. |
+| [The heavy night](decisions/the-heavy-night.md) | Jobs of eight times a node, real states among them, and a limit from plain TCP. |
 | [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with each kind of check. |
 | **[Where the night's time goes](measurements/where-the-time-goes.md)** | On 499 machines with one node each, beside the hardware's limit. |
+| **[The heavy night, on separate machines](measurements/the-heavy-night.md)** | Jobs of minutes in a full cluster, beside an honest limit, and what stands in the way. |
+| [The nights after the speed work](measurements/the-nights-after-the-speed-work.md) | On one host, in alternation with 37f04efe. |
 | [Trials of weights, sweeps and eigenvectors](measurements/trials-of-weights-sweeps-and-eigenvectors.md) | Checked independently of the code. They found Z30 to Z34. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
 | [Tries of sweeps and mirrors](measurements/tries-of-sweeps-and-mirrors.md) | No wrong number without an alarm. |
@@ -908,6 +916,8 @@ N marks one that was found while the others were being fixed, and F one that was
 | [9-K11](bugs/9-K11-the-client-dropped-wide-digits.md) | The client dropped or misread wide digits |
 | [9-K12](bugs/9-K12-operations-that-did-nothing.md) | Some operations on a result silently did nothing |
 | [9-K13](bugs/9-K13-allowed-noise-was-enlarged.md) | Noise that was allowed once was enlarged later |
+| [9-K14](bugs/9-K14-floor-beside-a-large-number.md) | `floor` moved to the next whole number beside a large entry, or a large zero |
+| [9-K15](bugs/9-K15-keys-of-format-9.md) | Keys of format 9's client were refused after its upgrade |
 | [9-M1](bugs/9-M1-a-gang-overwrote-its-own-checkpoint.md) | A gang that sent 48 bits overwrote its own checkpoint |
 | [9-M2](bugs/9-M2-a-borrowed-node-counted-as-lost.md) | A node that was borrowed for planning counted as lost |
 | [9-M3](bugs/9-M3-a-sliced-job-dropped-its-slices.md) | A sliced job threw its committed slices away when its cluster shrank |
@@ -918,6 +928,7 @@ N marks one that was found while the others were being fixed, and F one that was
 | [9-M8](bugs/9-M8-one-full-disk-stopped-saves.md) | One full disk stopped all saves within a long operation |
 | [9-M9](bugs/9-M9-backups-of-a-job-with-another-plan.md) | Backups went wrong for a job that had changed its plan |
 | [9-M10](bugs/9-M10-a-copy-over-the-original.md) | A recent copy that was put back over a voter's folder went unnoticed |
+| [9-M11](bugs/9-M11-lost-sums-overtook-a-kept-plan.md) | Sums that were lost or out of reach made a job drop a sound plan |
 | [9-E1](bugs/9-E1-options-of-another-network.md) | A complex norm with a parity crashed the node that planned it |
 | [9-E2](bugs/9-E2-a-long-queue-choked-the-nodes.md) | A long queue choked the nodes |
 | [9-E3](bugs/9-E3-adding-up-a-long-sweep.md) | Adding up a long sweep passed the cap |
@@ -935,7 +946,11 @@ N marks one that was found while the others were being fixed, and F one that was
 | [9-J2](bugs/9-J2-a-converged-leading-eigenvalue-raised.md) | A converged leading eigenvalue raised by default |
 | [9-J3](bugs/9-J3-long-quenches-were-refused.md) | A long quench, or a long Pauli sum, was refused for its "options" |
 | [9-J4](bugs/9-J4-wide-arithmetic-is-not-tried.md) | Wide arithmetic is not tried, or raises, where it should answer |
-| [9-J5](bugs/9-J5-a-proof-in-a-dense-form.md) | A proof or a check can cost far more than the manual says |
+| [9-J5](bugs/9-J5-a-proof-in-a-dense-form.md) | A proof was chosen in a form of 75,000 times the flops |
+| [9-J6](bugs/9-J6-a-harmless-underflow-cost-a-proof.md) | A harmless underflow cost a norm its proof |
+| [10-G1](bugs/10-G1-a-chosen-gang-size-was-lost.md) | A job lost its `gang_size` to a submission that was being planned |
+| [10-G2](bugs/10-G2-blocks-moved-to-and-fro.md) | On slow links a gang moved its blocks to and fro |
+| [10-G3](bugs/10-G3-regrouping-for-members-that-were-not-slow.md) | Gangs were formed anew for members that were not slow |
 | [9-U](bugs/9-U-a-doubt-that-luck-could-remove.md) | The test of a doubt rested on luck |
 | [9-U2](bugs/9-U2-a-slow-gang-never-looked.md) | A gang that was far slower than predicted did not save |
 | [9-U3](bugs/9-U3-a-test-raced-with-a-repair.md) | A test of backups raced with a repair |
