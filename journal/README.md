@@ -19,7 +19,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [Searches that found nothing](decisions/needless-searches.md) | A faster beam, and bounds in place of searches whose results were thrown away. |
 | [Planning for less time](decisions/planning-time.md) | Each optional stage is weighed against what it is likely to save. Deep circuits' stretches were already as long as we could make them. |
 | [The ends of a sweep](decisions/sweep-ends.md) | The first and last rows are two halves and a matrix product, which no longer costs nodes. A tensor that lives inside a phase is not charged for traffic. |
-| [Plans for slow links](decisions/plans-for-slow-links.md) | Mirrors keep a good order, and fusion spares the qubits that tell members apart. Dense lattices were already near their least bytes. |
+| [Plans for slow links](decisions/plans-for-slow-links.md) | Mirrors keep a good order, and fusion spares the qubits that tell members apart. Corners sent less, but needed more nodes. Dense lattices were already near their least bytes. |
 | [Diagonal gates](decisions/diagonals.md) | Join the indices on which a tensor is diagonal, so that such gates merge, commute and need no exchange. |
 | [Fusing diagonal gates](decisions/fusing-diagonals.md) | Each step takes a few qubits through as many gates as their partners allow. |
 | [Fewer passes, and longer turns](decisions/fewer-passes.md) | Phases end where passes do. Within a host, members compute first and exchange afterwards. Larger tiles gained nothing. |
@@ -208,6 +208,7 @@ machine, and say so; trust their ratios. *Load* is that machine's load average, 
 | [The nights in format 9](measurements/nights-in-format-9.md) | Beside a5aaf695, with each kind of check. |
 | **[Where the night's time goes](measurements/where-the-time-goes.md)** | On 499 machines with one node each, beside the hardware's limit. |
 | **[The heavy night, on separate machines](measurements/the-heavy-night.md)** | Jobs of minutes in a full cluster, beside an honest limit, and what stands in the way. |
+| [Independent tests of the speed work](measurements/independent-tests-of-the-speed-work.md) | No wrong answer, and five regressions that cost time. |
 | [The nights after the speed work](measurements/the-nights-after-the-speed-work.md) | On one host, in alternation with 37f04efe. |
 | [Trials of weights, sweeps and eigenvectors](measurements/trials-of-weights-sweeps-and-eigenvectors.md) | Checked independently of the code. They found Z30 to Z34. |
 | [Answers as they are used](measurements/answers-as-used.md) | Results' arithmetic, bases and samples, checked independently of the code. |
@@ -951,6 +952,8 @@ N marks one that was found while the others were being fixed, and F one that was
 | [10-G1](bugs/10-G1-a-chosen-gang-size-was-lost.md) | A job lost its `gang_size` to a submission that was being planned |
 | [10-G2](bugs/10-G2-blocks-moved-to-and-fro.md) | On slow links a gang moved its blocks to and fro |
 | [10-G3](bugs/10-G3-regrouping-for-members-that-were-not-slow.md) | Gangs were formed anew for members that were not slow |
+| [Corners](bugs/10-corners-needed-more-nodes.md) | An order with corners needed more nodes, so a shrunken job began again |
+| [A proof's rival](bugs/10-a-proof-waited-for-its-rival.md) | A proved norm waited for a rival that did not fit |
 | [9-U](bugs/9-U-a-doubt-that-luck-could-remove.md) | The test of a doubt rested on luck |
 | [9-U2](bugs/9-U2-a-slow-gang-never-looked.md) | A gang that was far slower than predicted did not save |
 | [9-U3](bugs/9-U3-a-test-raced-with-a-repair.md) | A test of backups raced with a repair |

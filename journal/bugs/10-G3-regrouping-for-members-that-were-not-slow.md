@@ -8,4 +8,4 @@ Found in [the large heavy night](../measurements/the-heavy-night.md) on 96 machi
 
 **Fix.** A gang that [deals its own blocks](../decisions/dealing-while-running.md) reports the costs from its reviews, which cover the same operations on every member, and the coordinator judges by those.
 
-**What is left.** Other gangs are judged as before: those with several members on a host, of an aligned size, or with snapshots on disk. No test shows the bug or the fix; the night's logs do.
+**What is left.** Other gangs are judged as before: those with several members on a host, of an aligned size, or with snapshots on disk. No test shows the bug or the fix. The next large night had four such regroupings, and the full size five among 48 jobs.

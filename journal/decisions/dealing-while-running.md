@@ -63,16 +63,18 @@ It gains where the links are 15% quicker than that, and does nothing where they 
 ## When to move
 
 A move is made once the gang has lost as much time to its shares as the move will take. That needs no guess of how long a slow spell or the job will last, and costs at most twice the best choice. It also prefers narrow places by itself.
-Moves go over one or two links each, and took about twice the estimate on these machines, whose single links are slow.
+Moves go over one or two links each, so the estimate is corrected by what the last one took.
 
 ## What went wrong
 
 - **The coordinator undid it.** In a gang's first seconds members touch their memory for the first time, and one seemed 22 times too slow. The coordinator then had the gang save and form again, which cost 10 s of 30, with or without dealing.
   It now leaves such a gang alone for 15 s, and afterwards counts only the gain that lies beyond the members' rooms.
+- **A move was first priced at 100 MB/s or more,** and [on slow links blocks went to and fro](../bugs/10-G2-blocks-moved-to-and-fro.md). The timings above are from before that was mended.
 - **The weights of a checkpoint were first a field of `Capture`,** which format 9 cannot extend. The test of the formats caught it. They travel beside the capture, in the report.
 
 ## What is left
 
+- A gang of an aligned size does not deal, since other shares would cost it more traffic. That was reasoned, and not timed.
 - A layout that fills its fewest nodes leaves no room. In a full cluster most gangs have their fewest nodes, and five of 15 jobs had under 5% to spare.
 - In a balanced gang of 14 the machines were still idle for 21% of the time, against 11% under plain TCP. Each exchange of 0.7 s then waits for whoever happened to lose a core in it.
 - The last bits of sums whose order follows the block map now depend on timing more often: environments, readings, eigenvalues, and products of two large tensors.

@@ -104,9 +104,10 @@ Each member now times its own part of a round. MB/s at the median machine:
 
 | | 14 machines | 96 others |
 |---|---|---|
-| plain TCP, all to all | 272 | TCP96 |
+| plain TCP, all to all | 272 | 275 |
 | whole rounds, as before | 160 to 184 | 126 |
 | what a member receives between a quarter and three quarters of a round | 350 | |
 | **what it sends and receives, from the start until three quarters of its messages are done** | | 224 |
 
+Nodes of 4 GiB, whose rounds are longer, read 298 on those 96 machines. On 499 others the survey read 251, where plain TCP carried 224 with all sending at once. So it now reads within a fifth of plain TCP, on either side.
 The third row read too high, since members received ahead of their own sending. Within one host the rounds stay as they were: its nodes share their cores, so the last of them tells the host's pace.
