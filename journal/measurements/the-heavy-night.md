@@ -101,7 +101,7 @@ Only the dealing was timed by itself on separate machines. The other figures are
 
 No count of progress went back, and no job stood still for 60 s, by `python -m bench.statuses`. Each of the three struck jobs had resumed within about 4 s of its gang's end.
 
-- Two of them began their run again from step 0, since they had no checkpoint yet, after about 45 and 80 s. That is within the default interval.
+- Two of the kills struck a job's checking run before its first checkpoint, and cost it about 25 and 60 s of work.
 - One gang of 64 broke with no fault: an idle node that had been asked to join was not heard for 10 s. Its machine ran all the while, and its log has nothing. Among so many machines a tunnel's first packet can be seconds late, but **this was not traced.** It cost the last job 10 s, and no work.
 - Gangs had their links tested 97 times for being "slow to advance or to save", with no link to blame. 37f04efe does that too.
 - The night of real states on 96 machines, `heavy --physical`, was not run by itself.
